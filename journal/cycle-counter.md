@@ -19,7 +19,10 @@ The two opcodes are sought as bytes. A function that has them is decoded from it
 The jump displaces the instruction and what follows. It displaces what comes before only in a function with no indirect jump, since a `switch` may lead straight to `rdtsc`.
 
 Runtimes such as LLVM's OpenMP read the counter while they wait for another thread. To record that would shift the program's own readings in replay, and spoil recoveries that had worked.
-So an object that contains one of five such runtimes is left alone. A program's own loop of that kind now leaves the doubt that it would leave with any other clock.
+So an object that contains one of five such runtimes is left alone. A program's own loop of that kind, or a reading in a timer's handler, now leaves the doubt or the halt that it would with any other clock.
+
+At first only an instruction with no room for a jump was left alone. A program that compared its count with a rewritten one's then got a wrong interval. Now its whole object is left alone, and all libraries too if that is the program.
+All 402 readings in the library of GROMACS 2026.3 are rewritten. No simulation of it has been run under faults since.
 
 ## What the counter shows
 

@@ -44,6 +44,13 @@ fn the_cycle_counter_keeps_step_with_the_clocks_through_a_move_behind_a_script()
 }
 
 #[test]
+fn a_program_sees_one_cycle_counter_though_some_readings_cannot_be_recorded() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("mixed_cycles.c", ""));
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn what_cxx_draws_from_its_random_device_is_replayed() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("random_device.cpp", ""));
     job.wait_for_line("drew").kill_rank(0).wait_for_recovery();

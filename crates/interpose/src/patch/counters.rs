@@ -8,7 +8,8 @@
 //!   ...       <------------  jmp back
 //! ```
 //!
-//! One that cannot be diverted stays unrecorded. See `journal/cycle-counter.md` for why the kernel is not asked to trap them.
+//! A real count cannot be compared with a recorded one. So if one cannot be diverted, none in its library is, and if that is in the
+//! program itself, none at all. See `journal/cycle-counter.md` for why the kernel is not asked to trap them.
 
 use super::library::{Library, find_object};
 use super::sites::{self, Counter};
@@ -44,15 +45,14 @@ thread_local! {
 
 /// For a process that may become the rank. It must have one thread.
 pub fn divert_counters() {
-    IS_DIVERTING.store(true, Relaxed);
     let own = divert_counters as *const () as usize;
-    find_object::<()>(|_, base, segments| {
+    let left_alone = find_object(|path, base, segments| {
         let library = Library::of(base, segments)?;
-        if !library.text.contains(&own) && !crate::gate::is_systems(library.text.start) {
-            divert(&library, segments);
-        }
-        None
+        (!library.text.contains(&own) && !crate::gate::is_systems(library.text.start)).then_some(())?;
+        // The program itself comes first, and has no path.
+        (divert(&library, segments).is_none() && path.is_empty()).then_some(())
     });
+    IS_DIVERTING.store(left_alone.is_none(), Relaxed);
 }
 
 /// Follows a call of the dynamic loader's, and makes it if it maps memory. The loader closes a library once it has mapped all of
@@ -97,25 +97,25 @@ fn divert_loaded(start: usize) {
     }
 }
 
-fn divert(library: &Library, segments: &[Elf64_Phdr]) {
+/// `None` if it reads the counter, and has been left alone.
+fn divert(library: &Library, segments: &[Elf64_Phdr]) -> Option<()> {
     let text = library.code(library.text.clone());
     let hits = INSTRUCTIONS.iter().flat_map(|bytes| memmem::find_iter(text, bytes));
     let mut functions =
         Vec::from_iter(hits.filter_map(|at| library.function_around(library.text.start + at)));
     functions.sort_by_key(|it| it.start);
     functions.dedup();
-    let counters = Vec::from_iter(
-        functions.into_iter().flat_map(|it| sites::find_counters(library.code(it.clone()), it.start)),
-    );
-    if counters.is_empty() || is_scheduler(library, segments) {
-        return;
+    let mut counters = Vec::new();
+    for function in functions {
+        counters.extend(sites::find_counters(library.code(function.clone()), function.start)?);
     }
-    let Ok(origin) = map_near(counters[0].displaced.start, counters.len() * super::STUB_LEN) else { return };
+    let Some(first) = counters.first() else { return Some(()) };
+    (!is_scheduler(library, segments)).then_some(())?;
+    let origin = map_near(first.displaced.start, counters.len() * super::STUB_LEN).ok()?;
     let mut stubs = Assembler { bytes: Vec::new(), origin };
-    let jumps =
-        counters.iter().filter_map(|it| Some((it.displaced.clone(), stubs.counter_stub(it, library)?)));
-    let jumps = Vec::from_iter(jumps);
-    let _ = stubs.install().and_then(|()| redirect(jumps));
+    let jumps = counters.iter().map(|it| Some((it.displaced.clone(), stubs.counter_stub(it, library)?)));
+    let jumps = jumps.collect::<Option<_>>()?;
+    stubs.install().and_then(|()| redirect(jumps)).ok()
 }
 
 fn is_scheduler(library: &Library, segments: &[Elf64_Phdr]) -> bool {

@@ -61,12 +61,12 @@ pub struct Moved {
     pub displacement: Option<usize>,
 }
 
-/// Those for which there is room. A function that may have data in it has none.
-pub fn find_counters(code: &[u8], address: usize) -> Vec<Counter> {
+/// `None` if there is no room for one. A function that may have data in it has none.
+pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Counter>> {
     let (function, mut counters) = (Function::decode(code, address), Vec::<Counter>::new());
     let all = &function.all[..];
     if all.iter().any(Instruction::is_invalid) {
-        return counters;
+        return Some(counters);
     }
     // A table of jumps may lead to the counter's instruction, but hardly between that and the first use of its result.
     let most_before =
@@ -85,12 +85,12 @@ pub fn find_counters(code: &[u8], address: usize) -> Vec<Counter> {
             continue;
         }
         let free_from = counters.last().map_or(0, |last| last.displaced.end);
-        counters.extend(function.runs_around(index, most_before).find_map(|run| {
+        counters.push(function.runs_around(index, most_before).find_map(|run| {
             let displaced = function.room_in(run.clone(), index, free_from, is_straight)?;
             Some(Counter { displaced, instructions: all[run].iter().map(moved).collect() })
-        }));
+        })?);
     }
-    counters
+    Some(counters)
 }
 
 struct Function {
@@ -205,20 +205,20 @@ mod tests {
         assert_eq!(sites(&[0xb8, 0x0f, 0x05, 0, 0, 0xc3]), Ok(vec![]));
     }
 
-    fn counters(code: &[u8]) -> Vec<(usize, usize)> {
-        find_counters(code, 100).into_iter().map(|it| (it.displaced.start, it.displaced.end)).collect()
+    fn counters(code: &[u8]) -> Option<Vec<(usize, usize)>> {
+        Some(find_counters(code, 100)?.iter().map(|it| (it.displaced.start, it.displaced.end)).collect())
     }
 
     #[test]
     fn a_reading_of_the_counter_makes_way_with_what_follows_it_unless_a_jump_leads_there() {
-        assert_eq!(counters(&[0x0f, 0x31, 0x48, 0xc1, 0xe2, 32, 0xc3]), [(100, 106)]);
-        assert_eq!(counters(&[0x0f, 0x31, 0x48, 0xc1, 0xe2, 32, 0xeb, 0xfa]), []);
+        assert_eq!(counters(&[0x0f, 0x31, 0x48, 0xc1, 0xe2, 32, 0xc3]), Some(vec![(100, 106)]));
+        assert_eq!(counters(&[0x0f, 0x31, 0x48, 0xc1, 0xe2, 32, 0xeb, 0xfa]), None);
     }
 
     #[test]
     fn the_counters_bytes_in_another_instruction_or_among_data_are_left_alone() {
-        assert_eq!(counters(&[0xb8, 0x0f, 0x31, 0, 0, 0x48, 0xc1, 0xe2, 32, 0xc3]), []);
-        assert_eq!(counters(&[0xc3, 0x06, 0x06, 0x0f, 0x31, 0x48, 0xc1, 0xe2, 32]), []);
+        assert_eq!(counters(&[0xb8, 0x0f, 0x31, 0, 0, 0x48, 0xc1, 0xe2, 32, 0xc3]), Some(vec![]));
+        assert_eq!(counters(&[0xc3, 0x06, 0x06, 0x0f, 0x31, 0x48, 0xc1, 0xe2, 32]), Some(vec![]));
     }
 
     #[test]
