@@ -62,3 +62,10 @@ The disassembly also showed frames of 5.7 KB on every way in, since the start of
 Out of line, `MPI_Wtime` touches 2.3 KB of the program's stack in place of 7.9.
 
 Wiping just as deep as a call went would be wrong. Replay may take another path, and would then keep leavings of the program's own that the first run had zeroed.
+
+## Other threads
+
+A painted stack shows that a second thread's diverted calls leave up to some 300 bytes just beyond the wipe, about 5 KiB down. A deeper wipe was not built.
+Timing decides whether such a thread sleeps at a barrier, and so whether its stack is wiped at all.
+
+The kernel still traps calls of `futex` in Debian 12's libgomp, 801 in 200 regions, though `patch` means to divert them. Each leaves a signal's frame on the stack, also on the main thread's. Why they are not diverted was not found.

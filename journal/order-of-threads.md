@@ -37,6 +37,8 @@ A stream's lock is now taken from its holder only if the library's own is free, 
 
 At first every file had an order. But a race decides the number of a unit that a thread opens for itself, so replay waited for the wrong thread. Such files are left alone now, though they might be shared later.
 
+The wrapper first wiped 1 KiB below it, and a painted stack showed words at 1.1 KiB. Others lay at 5.5 KiB, from a contended mutex, whose call was diverted. It now wipes 2 KiB, and never sleeps in a mutex.
+
 ## Bounds
 
 A program may enter a section millions of times a second. So each order gets 200,000 uses after each checkpoint and 50,000 more in each second, and is then dropped until the next checkpoint. The same goes for all values together.
@@ -45,12 +47,12 @@ If tasks bring other threads to a section in replay, the next one never comes. R
 
 ## Cost
 
-Microseconds for a dynamic loop on two threads and a message to the rank itself, in three alternating runs at a load of 90, so these are rough:
+Microseconds for a dynamic loop on two threads and a message to the rank itself, in three alternating runs at a load of 50, so these are rough:
 
 | Blocks | Before | After |
 |---|---|---|
-| 16 of about 20 µs | 196, 185, 196 | 185, 193, 199 |
-| 10,000 of about 60 ns, for 300 steps | 890, 474, 700 | 1,342, 2,398, 1,199 |
+| 16 of about 20 µs | 216, 278, 308 | 259, 314, 291 |
+| 10,000 of about 60 ns, for 300 steps | 913, 564, 889 | 2,304, 1,692, 2,502 |
 
 The second is beyond the bound after 20 steps, and then pays only for the wrapper. What the receipts cost on messages between machines was not measured.
 

@@ -88,3 +88,8 @@ fn a_thread_that_is_cancelled_as_it_prints_keeps_no_other_from_the_file() {
     job.wait_for_line("step 1 ");
     job.stop();
 }
+
+#[test]
+fn keeping_the_order_leaves_nothing_on_the_main_threads_stack() {
+    killed_once("leavings").stop();
+}

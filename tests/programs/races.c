@@ -102,6 +102,20 @@ static void millions(void) {
     for (long block = 0; block < 100000; block++) digest += block;
 }
 
+/* Further down than the calls themselves go, the stack must be as it was, or zero. */
+__attribute__((noipa)) static void paint_stack(int is_painted) {
+    volatile unsigned char *top = (unsigned char *)__builtin_frame_address(0) - 512;
+    for (int depth = 0; depth < 16000; top[-depth++] = 0x55)
+        REQUIRE(!is_painted || top[-depth] == 0 || top[-depth] == 0x55, "something was left %d bytes down", depth);
+}
+
+/* Between two blocks the runtime itself makes no system call. */
+static void leavings(void) {
+    int turn = 0;
+#pragma omp parallel for schedule(dynamic) firstprivate(turn)
+    for (int block = 0; block < 2000; block++) paint_stack(turn++ > 1 && omp_get_thread_num() == 0);
+}
+
 static void *print_for_ever(void *file) {
     pthread_cancel(pthread_self());
     for (;;) fprintf(file, "%5000d\n", 1);
@@ -122,7 +136,7 @@ int main(int argc, char **argv) {
     for (; step % 5 || !is_told("stop"); step++) {
 #define CASE(race) if (!strcmp(argv[1], #race)) race();
         CASE(pthreads) CASE(random_numbers) CASE(loop) CASE(sums) CASE(timers) CASE(strangers) CASE(own_shares) CASE(millions)
-        CASE(cancelled)
+        CASE(cancelled) CASE(leavings)
         digest = pass_round(digest);
         if (rank == 0) printf("step %ld %" PRIx64 "\n", step, digest), fflush(stdout);
     }

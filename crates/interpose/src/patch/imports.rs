@@ -17,7 +17,7 @@ use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 const MOST_WRAPPED: usize = 128;
 const ENTRANCE_LEN: usize = 16;
 /// The wrapper's frames differ in replay, and programs send what they find on the stack.
-const WIPED: usize = 1024;
+const WIPED: usize = 2048;
 
 /// Each function's role and address, in the order of their entrances.
 static WRAPPED: OnceLock<Vec<(Role, usize)>> = OnceLock::new();

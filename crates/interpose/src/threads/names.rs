@@ -4,7 +4,7 @@ use super::{is_inside, is_open, is_recorded_thread, thread};
 use crate::syscall::Syscall;
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 
 /// It says which of its parent's threads this is. The main thread's is zero.
 pub type Name = u32;
@@ -20,7 +20,7 @@ thread_local! {
 /// Call within [`notes::apart`](super::notes::apart).
 pub fn own() -> Name {
     let name = OWN.get().or_else(|| is_recorded_thread().then_some(0)).unwrap_or_else(|| {
-        let given = GIVEN.lock().unwrap_or_else(PoisonError::into_inner).get(&thread()).copied();
+        let given = super::notes::lock(&GIVEN).get(&thread()).copied();
         given.unwrap_or((thread() >> 12) as Name)
     });
     OWN.set(Some(name));
@@ -39,7 +39,7 @@ pub fn note_start(call: Syscall) {
         super::notes::apart(|| {
             STARTED.set(STARTED.get().wrapping_add(1));
             let name = own().wrapping_mul(0x9e37_79b9).wrapping_add(STARTED.get());
-            GIVEN.lock().unwrap_or_else(PoisonError::into_inner).insert(block, name);
+            super::notes::lock(&GIVEN).insert(block, name);
         });
     }
 }

@@ -9,7 +9,7 @@ use super::{order, values};
 use regrow_protocol::receipt::Receipt;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 /// A receipt has no more than this many runs or values.
@@ -74,8 +74,21 @@ pub fn is_busy() -> bool {
     BUSY.get().is_some_and(|&key| unsafe { !libc::pthread_getspecific(key).is_null() })
 }
 
+/// It never sleeps in the mutex. That call would be diverted, and leave frames deep in the program's stack.
 pub(super) fn lock<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
-    state.lock().unwrap_or_else(PoisonError::into_inner)
+    for tries in 0u64.. {
+        match state.try_lock() {
+            Ok(state) => return state,
+            Err(_) if tries < 100 => std::hint::spin_loop(),
+            Err(_) if tries < 200 => rustix::thread::sched_yield(),
+            Err(_) => nap(),
+        }
+    }
+    unreachable!("it waits for ever")
+}
+
+fn nap() {
+    let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
 }
 
 /// The same for a thread that is about to make a note or follow one.
@@ -84,7 +97,7 @@ pub(super) fn lock_to_decide<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
         if let Some(state) = Some(lock(state)).filter(|_| !IS_HELD.load(SeqCst)) {
             return state;
         }
-        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 200_000 });
+        nap();
     }
 }
 
