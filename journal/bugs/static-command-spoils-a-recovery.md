@@ -22,6 +22,9 @@ Such a program does not load the library, so it [marked its computer](../unwatch
 `unwatched/tracer.rs` and `unwatched/proxy.rs`. A call that the tracer cannot make or vouch for is held until the computer has been marked as before, and the program is then let go. So nothing happens unseen and unmarked. The kernel kills the program if its tracer dies.
 The mark is also made if `ptrace` is refused, as under `strace -f`.
 
+An independent test of the first version found four faults. `O_DIRECT` failed, since the tracer's buffer was not aligned. A link to `/dev/stdout` was followed as the tracer's own. A second run saw `statfs` live,
+and ran another program of the same length and time. Each has a test now.
+
 ## Cost
 
 On a computer with a load of four times its cores, `busybox true` took 0.02 s either way, and a script of a dozen of its commands 0.49 s in place of 0.16 s. A program in Go that compresses 8 MB on four threads, in writes of a few hundred bytes, took 6.3 s in place of 0.24 s.

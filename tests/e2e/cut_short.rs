@@ -278,3 +278,16 @@ fn a_subprocess_of_python_goes_on_where_it_was_and_is_replayed_afterwards() {
     cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_line("once").kill_rank(0);
     assert_eq!(job.stop().stdout, "once\n");
 }
+
+#[test]
+fn a_traced_programs_second_run_finds_no_file_system_where_the_first_found_none() {
+    assert_goes_on("env -i stat -f d >/dev/null 2>&1 && x=old || x=new; mkdir d; WAIT; echo $x", "new\n");
+}
+
+#[test]
+fn a_second_run_does_not_start_another_program_of_the_same_length_and_time() {
+    let programs = "cp /bin/true a; cp /bin/false b; truncate -s 1M a b; touch -r a b";
+    let mut job = running(&format!("{programs}; ln -s a p; env -i ./p; rm p; ln -s b p; WAIT"), "nothing");
+    kill(&mut job);
+    job.assert_halts(&["did not do the same when it was run again"]);
+}

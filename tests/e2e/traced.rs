@@ -67,3 +67,13 @@ fn known_issue_a_static_program_that_takes_a_lock_leaves_no_doubt() {
     run_errand(&mut job, "./tool lock append").wait_for_line("done 0").kill_rank(0).tell("stop");
     job.finish_or_report();
 }
+
+#[test]
+fn a_traced_program_may_bypass_the_cache_and_print_through_a_link_to_its_stdout() {
+    let mut job = with_tool();
+    let command = "ln -s /dev/stdout log; ./tool append | cat; head -c 8192 tool >part
+        dd if=part of=one bs=4k iflag=direct oflag=direct status=none; first=$?
+        env -i dd if=part of=other bs=4k iflag=direct oflag=direct status=none; [ $? = $first ] && cmp one other";
+    run_errand(&mut job, command).wait_for_line("done 0");
+    assert_eq!(job.stop().stdout, "line\ndone 0\n");
+}

@@ -5,6 +5,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+mod paths;
 mod proxy;
 mod tracee;
 mod tracer;

@@ -5,7 +5,8 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use super::tracee::{Descriptor, Tracee};
+use super::paths::{in_kernel, is_kernels};
+use super::tracee::{Descriptor, PAGE, Tracee};
 use crate::files::{flags_of, trail};
 use crate::route::{self, make, place_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
@@ -52,6 +53,7 @@ enum Argument {
 fn arguments(number: i64) -> Option<&'static [Argument]> {
     const STATUS: Argument = Out(size_of::<stat>());
     const EXTENDED: Argument = Out(size_of::<statx>());
+    const SYSTEM: Argument = Out(size_of::<statfs>());
     const NAME: Argument = Out(size_of::<utsname>());
     Some(match number {
         SYS_open | SYS_creat | SYS_access | SYS_chdir | SYS_mkdir | SYS_rmdir | SYS_unlink | SYS_truncate
@@ -63,6 +65,7 @@ fn arguments(number: i64) -> Option<&'static [Argument]> {
         SYS_symlink => &[Text, Path],
         SYS_symlinkat => &[Text, File, Path],
         SYS_stat | SYS_lstat => &[Path, STATUS],
+        SYS_statfs => &[Path, SYSTEM],
         SYS_newfstatat => &[File, Path, STATUS],
         SYS_statx => &[File, Path, Number, Number, EXTENDED],
         SYS_readlink | SYS_listxattr | SYS_llistxattr => &[Path, Out(0)],
@@ -133,11 +136,6 @@ impl Mirror {
         Some(Mirror { call, buffers, _descriptors: descriptors })
     }
 
-    fn paths(&self) -> impl Iterator<Item = &[u8]> {
-        let arguments = arguments(self.call.number).unwrap_or_default();
-        self.buffers.iter().filter(move |it| arguments[it.0] == Path).map(|it| &it.1[..it.1.len() - 1])
-    }
-
     fn answer(&self, tracee: Tracee, original: Syscall) -> Option<Verdict> {
         let (result, arguments) = (make(self.call), arguments(self.call.number)?);
         for (index, bytes) in self.buffers.iter().filter(|_| result >= 0) {
@@ -169,13 +167,6 @@ impl Mirror {
 
 fn is_lent(board: &Board<BorrowedFd>) -> bool {
     std::os::fd::AsRawFd::as_raw_fd(&board.0) == fd::LENT_BOARD
-}
-
-/// The kernel's own files are no part of the job's, and many differ with who asks.
-fn is_kernels(path: &[u8]) -> bool {
-    let path = [path, b"/"].concat();
-    [&b"/proc/"[..], b"/sys/", b"/dev/"].iter().any(|it| path.starts_with(it))
-        && !path.starts_with(b"/dev/shm/")
 }
 
 /// Whether the program has a regular file or a directory of the job's there.
@@ -235,7 +226,7 @@ pub fn judge(
         SYS_copy_file_range if has_file(2) => answer(),
         SYS_splice => pass_if(!has_file(2)),
         SYS_sendfile | SYS_copy_file_range | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_close_range | SYS_fchdir
-        | SYS_getcwd | SYS_statfs | SYS_fstatfs | SYS_fadvise64 | SYS_readahead => Some(Verdict::Pass),
+        | SYS_getcwd | SYS_fstatfs | SYS_fadvise64 | SYS_readahead => Some(Verdict::Pass),
         SYS_getdents64
             if crate::script::link(tracee.0 as u32, &format!("fd/{}", call.int(0))) == b"/proc" =>
         {
@@ -315,26 +306,23 @@ fn judge_path(
     let mirror = Mirror::of(tracee, call)?;
     let place = place_of(mirror.call)?;
     let (path, flags) = (mirror.call.path(place.argument), flags_of(mirror.call, place));
-    let whole = if path.starts_with(b"/") {
-        path.to_vec()
-    } else {
-        [&crate::files::path_of(place.directory), &b"/"[..], path].concat()
-    };
-    if is_kernels(&whole) || mirror.paths().any(is_kernels) {
+    let mut places = [place].into_iter().chain(crate::files::second_place(mirror.call));
+    if let Some(whole) = places.find_map(|place| in_kernel(mirror.call, place)) {
+        let string = [&whole[..], b"\0"].concat();
+        let named =
+            crate::files::descriptor_named(mirror.call.with(place.argument, string.as_ptr() as usize), place);
         let process = whole
             .strip_prefix(b"/proc/")
             .and_then(|it| str::from_utf8(it.split(|&byte| byte == b'/').next()?).ok());
         // The id may be one that a restarted rank has had.
         process.and_then(|it| it.parse().ok()).is_none_or(is_traced).then_some(())?;
-        let is_through_file = crate::files::descriptor_named(mirror.call, place).map_or_else(
+        let is_through_file = named.map_or_else(
             || whole.starts_with(b"/proc/") || whole.starts_with(b"/dev/fd/"),
             |fd| has_file(tracee, fd),
         );
         return match flags {
             Some(flags) if is_through_file => (flags & (O_CREAT | O_TRUNC) == 0).then_some(Verdict::Pass),
-            Some(_) if crate::files::descriptor_named(mirror.call, place).is_none() => {
-                mirror.pass_behind_fence(board)
-            }
+            Some(_) if named.is_none() => mirror.pass_behind_fence(board),
             Some(_) => Some(Verdict::Pass),
             None => (!crate::script::may_change(mirror.call, Some(place))).then_some(Verdict::Pass),
         };
@@ -416,13 +404,14 @@ fn transfer(tracee: Tracee, call: Syscall) -> Option<Verdict> {
     let total = parts.iter().fold(0usize, |sum, it| sum.saturating_add(it[1])).min(i32::MAX as usize);
     let transferred = crate::files::in_pieces(total, LONGEST, |done, len| {
         let is_write = matches!(number, SYS_write | SYS_pwrite64);
-        let mut bytes = match is_write {
-            true => pieces(done, len)
-                .map(|(at, count)| tracee.read(at, count))
-                .collect::<Option<Vec<_>>>()?
-                .concat(),
-            false => vec![0; len],
-        };
+        // `O_DIRECT` needs an aligned buffer.
+        let mut room = vec![0; len + PAGE];
+        let start = room.as_ptr().align_offset(PAGE);
+        let bytes = &mut room[start..start + len];
+        let mut unfilled = &mut *bytes;
+        for (at, count) in pieces(done, len).filter(|_| is_write) {
+            tracee.read_into(at, unfilled.split_off_mut(..count)?)?;
+        }
         let offset = if matches!(number, SYS_read | SYS_write) { 0 } else { call.args[3].wrapping_add(done) };
         let result =
             make(Syscall { number, args: [file.0 as usize, bytes.as_mut_ptr() as usize, len, offset, 0, 0] });

@@ -5,7 +5,7 @@ use libc::*;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use std::os::fd::{IntoRawFd, RawFd};
 
-const PAGE: usize = 4096;
+pub const PAGE: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub struct Tracee(pub i32);
@@ -69,7 +69,11 @@ impl Tracee {
 
     pub fn read(self, address: usize, len: usize) -> Option<Vec<u8>> {
         let mut bytes = vec![0; len];
-        self.transfer(SYS_process_vm_readv, bytes.as_mut_ptr() as usize, address, len).map(|()| bytes)
+        self.read_into(address, &mut bytes).map(|()| bytes)
+    }
+
+    pub fn read_into(self, address: usize, bytes: &mut [u8]) -> Option<()> {
+        self.transfer(SYS_process_vm_readv, bytes.as_mut_ptr() as usize, address, bytes.len())
     }
 
     pub fn write(self, address: usize, bytes: &[u8]) -> Option<()> {

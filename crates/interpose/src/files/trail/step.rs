@@ -79,6 +79,12 @@ fn is_followed_file(fd: RawFd) -> bool {
         && Some(path_of(fd)).is_some_and(|it| is_followed(&it) && !it.starts_with(b"/memfd:"))
 }
 
+/// Such a file is known by its length and time when it is copied.
+fn is_systems_file(fd: RawFd) -> bool {
+    let path = path_of(fd);
+    is_in_system(&path) && crate::script::is_a_file(&path)
+}
+
 /// The descriptor from which the call copies, and the argument that may point to an offset in that.
 pub fn source(call: Syscall) -> Option<(RawFd, usize)> {
     match call.number {
@@ -91,7 +97,23 @@ pub fn source(call: Syscall) -> Option<(RawFd, usize)> {
 fn version(directory: RawFd, path: &[u8]) -> Key {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
     let status = rustix::fs::statx(at(directory), path, flags, StatxFlags::BASIC_STATS).ok();
-    key(&status.map(|it| (it.stx_size, it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec)))
+    // An open file has been identified. Two programs of one package may have the same length and time, and each computer its own inodes.
+    let mut head = vec![0; if path.is_empty() { 0 } else { 1024 }];
+    if !path.is_empty() && status.is_some_and(|it| u32::from(it.stx_mode) & S_IFMT == S_IFREG) {
+        let file = rustix::fs::openat(at(directory), path, OFlags::CLOEXEC, Mode::empty());
+        let _ = file.and_then(|file| rustix::io::read(file, &mut head[..]));
+    }
+    key(&(
+        status.map(|it| {
+            (
+                it.stx_size,
+                it.stx_mode * u16::from(!path.is_empty()),
+                it.stx_mtime.tv_sec,
+                it.stx_mtime.tv_nsec,
+            )
+        }),
+        head,
+    ))
 }
 
 /// The file that the call runs, maps or copies.
@@ -186,7 +208,10 @@ impl Step {
     /// `job` is the device of the job directory.
     pub fn of(call: Syscall, job: impl FnOnce() -> u64) -> Option<Step> {
         let mut words = vec![call.number as u64];
-        let change = || details(call).filter(|_| source(call).is_none_or(|it| is_followed_file(it.0)));
+        let change = || {
+            details(call)
+                .filter(|_| source(call).is_none_or(|it| is_followed_file(it.0) || is_systems_file(it.0)))
+        };
         let is_opening =
             place_of(call).and_then(|it| flags_of(call, it)).is_some_and(|it| it & (O_CREAT | O_TRUNC) == 0);
         let kind = if is_look(call) {
