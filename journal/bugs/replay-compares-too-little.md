@@ -40,6 +40,8 @@ A datagram for a server is announced, sent under a lease, and its result is a re
 is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
 receives on it, or has bound any datagram socket. The datagrams of one second thread are counted. One from a third thread or a signal handler leaves a mark, and a failure before the next checkpoint halts the job.
 
+Stderr stays uncompared. A sound replay lacks a crash's backtrace there, and may have other timings and warnings, so to compare it would halt jobs that are right. Nothing tells such a line from one with an unrecorded seed.
+
 ## Cost
 
 One more receipt for each such child, and two for a connection or a datagram, which also waits for the loggers. That was not measured. A failure halts the job if the rank has connected to a server since its last
