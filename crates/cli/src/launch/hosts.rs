@@ -7,6 +7,8 @@ use std::collections::HashMap;
 use std::num::{NonZeroU16, NonZeroU32};
 
 const MOST_HOSTS: usize = 1 << 16;
+/// No name has one, so they mean nothing.
+const QUOTES: [char; 6] = ['"', '\'', '“', '”', '‘', '’'];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Host {
@@ -101,7 +103,7 @@ fn parse_line(line: &str) -> Result<Vec<Host>, String> {
 }
 
 fn parse_entry(entry: &str) -> Result<Vec<Host>, String> {
-    let entry = Vec::from_iter(entry.trim().trim_matches(['"', '\'']).split('=').map(str::trim)).join("=");
+    let entry = Vec::from_iter(entry.replace(QUOTES, "").split('=').map(str::trim)).join("=");
     let mut words = entry.split_whitespace().filter(|&word| word != ":");
     let Some(first) = words.next() else { return Ok(Vec::new()) };
     let (pattern, slots) = address::split(first);
@@ -213,6 +215,13 @@ mod tests {
     fn slots_may_be_spelled_as_for_any_launcher() {
         for line in ["a 4", "a: 4", "a : 4", "a\tSlots = 4", "a cpu=4", "a np=4", "\"a:4\",", "a:3\nA"] {
             assert_eq!(parse(line), parse("a:4"), "{line}");
+        }
+    }
+
+    #[test]
+    fn quotes_are_no_part_of_a_value_wherever_it_stands() {
+        for line in [r#"a rack="east" slots='4'"#, r#"a:4 rack="east""#, "'a' 4 rack=“east”"] {
+            assert_eq!(parse(line), parse("a:4 rack=east"), "{line}");
         }
     }
 
