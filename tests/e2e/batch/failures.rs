@@ -121,19 +121,13 @@ fn the_examples_hook_gets_a_new_node_from_slurm_for_one_that_is_lost() {
 #[test]
 fn lent_nodes_are_drained_before_their_time_is_up_and_the_batch_host_is_not() {
     let (slurm, mut job) = example(9, "");
-    // Slurm's shortest limit is a minute, so this shows `join` another.
-    let squeue = slurm.shell(&job, "command -v squeue");
-    std::fs::write(
-        job.path("wrapper"),
-        format!("#!/bin/sh\n{} \"$@\" | sed \"s/ [^ ]* / $(cat left) /\"", squeue.trim()),
-    )
-    .unwrap();
-    slurm.shell(&job, "install -D wrapper hasty/squeue && echo 0:04 >left");
-    slurm.shell(&job, "sbatch --no-kill --nodes=3 --wrap 'PATH=$PWD/hasty:$PATH regrow join job'");
+    super::lend_in_haste(&slurm, &job, 3);
     let lent = ["n7", "n8", "n9"];
     job.wait_until("the spares", |status| lent.iter().all(|name| status.is_up(name)));
-    let said = slurm.shell(&job, "regrow drain job n1 2>&1; echo code $?");
-    assert!(said.contains("batch host") && said.contains("code 2"), "{said}");
+    for batch_host in ["n1", "n7"] {
+        let said = slurm.shell(&job, &format!("regrow drain job {batch_host} 2>&1; echo code $?"));
+        assert!(said.contains("batch host") && said.contains("code 2"), "{said}");
+    }
 
     slurm.shell(&job, "echo 0:00 >soon && mv soon left");
     job.wait_until("the drain", |status| {

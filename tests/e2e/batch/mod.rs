@@ -5,6 +5,7 @@
 mod failures;
 mod launching;
 mod requeueing;
+mod time_limits;
 
 use regrow_tests::{Job, Outcome, Program, Slurm, Status, output_of, repository};
 use std::fs;
@@ -24,6 +25,21 @@ fn example_in(slurm: Slurm, before: &str) -> (Slurm, Job) {
     slurm.submit(&mut job, &format!("{before} sbatch --nodes=6 --ntasks-per-node=1 coast.sbatch {MODEL}"));
     job.wait_for_line("hour");
     (slurm, job)
+}
+
+/// Slurm's shortest limit is a minute, so this shows `join` the time that is in the file `left`.
+fn lend_in_haste(slurm: &Slurm, job: &Job, nodes: usize) {
+    let squeue = slurm.shell(job, "command -v squeue");
+    std::fs::write(
+        job.path("wrapper"),
+        format!("#!/bin/sh\n{} \"$@\" | sed \"s/ [^ ]* / $(cat left) /\"", squeue.trim()),
+    )
+    .unwrap();
+    slurm.shell(job, "install -D wrapper hasty/squeue && echo 0:04 >left");
+    slurm.shell(
+        job,
+        &format!("sbatch --no-kill --nodes={nodes} --wrap 'PATH=$PWD/hasty:$PATH regrow join job'"),
+    );
 }
 
 fn machines_of_ranks(status: &Status) -> Vec<&str> {

@@ -14,6 +14,7 @@ use std::path::Path;
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// How long before the allocation's time limit its nodes are drained. A short one gives a quarter of its time.
 const MARGIN: Duration = Duration::from_secs(10 * 60);
 
@@ -87,7 +88,12 @@ fn drain_before_the_limit(allocation: &Allocation, args: &DrainArgs) {
         let margin = *margin.get_or_insert(MARGIN.min(left / 4));
         if left <= margin {
             say(format_args!("Slurm job {} is near its time limit", allocation.name));
-            return drain(args).map_or_else(say, drop);
+            // A rank may hold something for a while that keeps it from moving.
+            while let Err(refusal) = drain(args) {
+                say(refusal);
+                std::thread::sleep(TRY_AGAIN_AFTER);
+            }
+            return;
         }
         std::thread::sleep((left - margin).min(MARGIN / 4));
     }

@@ -84,7 +84,7 @@ impl Orders {
         // Slurm sends them to every step, and they are the daemons' to pass on.
         let _unheeded = regrow_node::SignalRelay::catch(Duration::ZERO);
         let (job, regrow, period) = (JobDir::open(&self.job)?, Installation::find()?.executable, period());
-        let (mut console, mut has_taken_over, mut has_tried_to_stop) = (None::<Child>, false, false);
+        let (mut console, mut has_taken_over) = (None::<Child>, false);
         loop {
             std::thread::sleep(period);
             // Slurm's controller may be away for a while.
@@ -111,8 +111,8 @@ impl Orders {
                     self.output().display()
                 ));
             }
-            if time_left.is_some_and(|left| left < MARGIN) && !std::mem::replace(&mut has_tried_to_stop, true)
-            {
+            // A rank may hold something for a while that no archive can bring back, so a refusal is not the last word.
+            if time_left.is_some_and(|left| left < MARGIN) && job.committed_end().is_none() {
                 self.stop_and_requeue(&regrow);
             }
             if console.as_mut().is_some_and(|console| matches!(console.try_wait(), Ok(None))) {
