@@ -39,6 +39,7 @@ fn the_job_outlives_a_machine_and_the_launcher() {
     let options = format!("--store store --checkpoint-every 500ms --host-list '{HOSTS},10.0.0.6 spare'");
     sshd.run(&mut job, &format!("exec regrow run --job job {options} {} --until stop", coast().1));
     job.wait_for_checkpoints(1).kill_machines(&["10.0.0.3"]).wait_for_recovery();
+    job.assert_refuses("drain job 10.0.0.1", "the job was launched on 10.0.0.1");
     job.kill_launcher();
     sshd.cut_connections(&job);
     job.attach().kill_machines(&["10.0.0.4"]).wait_for_recovery();

@@ -7,7 +7,7 @@ use crate::{Description, Error, FORMAT, files, legs, ownership};
 use regrow_control::{Event, What};
 use regrow_transport::{Credentials, Key};
 use regrow_undo::identity::FileId;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
@@ -23,8 +23,19 @@ const CODE: &str = "code";
 const GUARD: &str = "guard-";
 const STORE: &str = "store";
 const STARTED: &str = "started";
-const BATCH_HOST: &str = "batch-host";
+const LAUNCHERS: &str = "launchers";
 const ADDRESSES: &str = "addresses";
+
+/// What has started daemons from a machine. If that machine is shut down in order, they are ended.
+#[derive(Serialize, Deserialize)]
+pub enum Launcher {
+    /// `regrow run` or `regrow resume`, over ssh.
+    Command,
+    /// The same in Slurm's batch script.
+    Batch,
+    /// `regrow join`, which has lent these machines.
+    Lender(Vec<String>),
+}
 
 /// An open job directory. Cloning it is cheap.
 #[derive(Clone)]
@@ -97,7 +108,7 @@ impl JobDir {
         let leg = legs::latest(&checked.path()).map_err(Error::io("read", &path))?;
         let (file, checked_leg) =
             (legs::path(&path, leg).join(DESCRIPTION), legs::path(&checked.path(), leg));
-        let json = match regrow_nfs::read(checked_leg.join(DESCRIPTION)) {
+        let json = match ownership::read_own(&checked_leg.join(DESCRIPTION)) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Err(Error::NotAJob(path));
             }
@@ -127,9 +138,9 @@ impl JobDir {
         }
 
         let file = file.with_file_name(KEY);
-        let key = regrow_nfs::read_to_string(checked_leg.join(KEY)).map_err(Error::io("read", &file))?;
-        let key =
-            Key::from_hex(&key).map_err(|_| Error::Damaged { path: file, reason: "not a key".into() })?;
+        let key = ownership::read_own(&checked_leg.join(KEY)).map_err(Error::io("read", &file))?;
+        let key = Key::from_hex(&String::from_utf8_lossy(&key))
+            .map_err(|_| Error::Damaged { path: file, reason: "not a key".into() })?;
         Ok(JobDir::new(path, leg, description, key))
     }
 
@@ -357,12 +368,14 @@ impl JobDir {
     }
 
     /// Notes the machine that has this leg's batch script and `srun`.
-    pub fn note_batch_host(&self, name: &str) -> Result<(), Error> {
-        files::publish(&self.leg_path, BATCH_HOST, name.as_bytes()).map_err(Error::io("write in", &self.path))
+    pub fn note_launcher(&self, machine: &str, launcher: &Launcher) -> Result<(), Error> {
+        let json = serde_json::to_vec(launcher).expect("it has no maps");
+        files::publish(&self.leg_path.join(LAUNCHERS), machine, &json)
+            .map_err(Error::io("write in", &self.path))
     }
 
-    pub fn batch_host(&self) -> Option<String> {
-        regrow_nfs::read_to_string(self.leg_path.join(BATCH_HOST)).ok()
+    pub fn launcher_on(&self, machine: &str) -> Option<Launcher> {
+        serde_json::from_slice(&regrow_nfs::read(self.leg_path.join(LAUNCHERS).join(machine)).ok()?).ok()
     }
 
     /// Every address at which a daemon may listen: the founders', and then those announced.

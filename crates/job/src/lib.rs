@@ -10,7 +10,7 @@
 //!   started/NAME       a daemon has run under this name
 //!   addresses/ADDRESS  a daemon has listened here
 //!   guard-*/           the secret part of the path by which daemons reach the code
-//!   batch-host         under Slurm, the node that has the batch script
+//!   launchers/NAME     the `Launcher` on that machine
 //!   heartbeat          changes every two seconds while the job runs
 //!   sign-of-life       changes while the job runs, once a machine has been lost or while it has no console
 //!   farewells/ views/  how each daemon left
@@ -68,7 +68,7 @@ pub use delays::Delays;
 pub use description::{
     Description, EventHook, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Program, is_machine_name,
 };
-pub use directory::JobDir;
+pub use directory::{JobDir, Launcher};
 pub use error::Error;
 pub use exit_record::{ExitRecord, is_finish};
 pub use files::try_lock;

@@ -6,7 +6,7 @@
 use crate::Error;
 use rustix::fs::{Mode, OFlags};
 use std::fs::{self, DirBuilder};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -51,6 +51,15 @@ impl Checked {
     pub fn path(&self) -> PathBuf {
         format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
     }
+}
+
+/// Reads a file that says which job this is. Root may read any, so a link must not lead it to another user's.
+pub(crate) fn read_own(path: &Path) -> std::io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (regrow_nfs::open(path)?, Vec::new());
+    if file.metadata()?.uid() != user() {
+        return Err(std::io::Error::new(ErrorKind::PermissionDenied, "it belongs to another user"));
+    }
+    file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Makes the directory of a new job, unless there is one already.

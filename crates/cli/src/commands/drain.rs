@@ -5,7 +5,7 @@ use crate::contact::orders::{self, Liaison};
 use crate::contact::survey::Survey;
 use crate::words::{Result, count, refusal, say, story};
 use regrow_control::{View, What};
-use regrow_job::JobDir;
+use regrow_job::{JobDir, Launcher};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::{Roster, Task};
 use std::collections::BTreeSet;
@@ -23,14 +23,10 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
             .filter(|name| orders::live(roster).all(|(_, it)| it.name != *name)),
     );
     let listed = story::names(names.iter().map(String::as_str).collect());
-    let batch_host = job
-        .batch_host()
-        .filter(|name| names.contains(name) && orders::live(roster).any(|(_, it)| it.name == *name));
-    let caveat = batch_host
-        .map(|name| format!("{name} is Slurm's batch host, and to shut it down ends the allocation"));
-    if let Some(caveat) = caveat.as_ref().filter(|_| !args.force) {
+    let (caveat, advice) = names.iter().find_map(|name| harm_of_shutdown(&job, roster, name, &names)).unzip();
+    if let Some((caveat, advice)) = caveat.as_ref().zip(advice).filter(|_| !args.force) {
         return Err(refusal!(
-            "cannot drain {listed}: {caveat}. Nothing has been changed. Stop the job and submit it again, or give --force to move only its ranks."
+            "cannot drain {listed}: {caveat}. Nothing has been changed. {advice}, or give --force to move only its ranks."
         ));
     }
     let mut liaison = Liaison::new(&job, &survey)?;
@@ -68,6 +64,38 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
         count(liaison.view.can_lose as usize, "machine")
     ));
     Ok(0)
+}
+
+/// What else would end if `name`, which is one of the `drained`, were shut down, and how to avoid that.
+fn harm_of_shutdown(
+    job: &JobDir,
+    roster: &Roster,
+    name: &str,
+    drained: &BTreeSet<String>,
+) -> Option<(String, &'static str)> {
+    match job.launcher_on(name)? {
+        Launcher::Command => Some((
+            format!(
+                "the job was launched on {name}, and a shutdown there ends it if that command is still running"
+            ),
+            "Stop the job and resume it from another machine",
+        )),
+        Launcher::Batch => Some((
+            format!("{name} is Slurm's batch host, and to shut it down ends the allocation"),
+            "Stop the job and submit it again",
+        )),
+        Launcher::Lender(lent) => {
+            let mut others = orders::live(roster).filter(|(_, it)| !drained.contains(&it.name));
+            others.any(|(_, it)| lent.contains(&it.name)).then(|| {
+                (
+                    format!(
+                        "{name} is the batch host of nodes that are lent, and to shut it down ends them all"
+                    ),
+                    "Drain those with it",
+                )
+            })
+        }
+    }
 }
 
 /// The daemons of these names that were lost, and would join again if they woke.

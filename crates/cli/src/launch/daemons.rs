@@ -8,7 +8,7 @@ use crate::launch::slurm::{Allocation, Returns, StepLog};
 use crate::launch::ssh;
 use crate::words::{REFUSED, Refusal, Result, refusal};
 use regrow_control::Founder;
-use regrow_job::JobDir;
+use regrow_job::{JobDir, Launcher};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Time};
 use rustix::process::{
@@ -65,12 +65,17 @@ impl Daemons {
         let (regrow, description) = (Installation::find()?.executable, job.description());
         let mut daemons = Daemons::default();
         let Some(allocation) = allocation else {
+            let is_here = |founder: &Founder| address::is_local(founder.address.ip());
+            let is_simulated = description.hosts.iter().all(is_here);
             for founder in &description.hosts {
+                if !is_simulated && is_here(founder) {
+                    job.note_launcher(&founder.name, &Launcher::Command)?;
+                }
                 daemons.start_one(&regrow, job, founder)?;
             }
             return Ok(daemons);
         };
-        allocation.this_node.iter().try_for_each(|name| job.note_batch_host(name))?;
+        allocation.this_node.iter().try_for_each(|name| job.note_launcher(name, &Launcher::Batch))?;
         let srun = allocation.daemons(&regrow, job.path(), &description.hosts, false);
         daemons.start_step(srun, job, allocation)?;
         if description.protection
@@ -84,6 +89,12 @@ impl Daemons {
     /// Starts spares on `machines`, which are nodes of `allocation`.
     pub fn join(job: &JobDir, allocation: &Allocation, machines: &[Founder]) -> Result<Daemons> {
         let mut daemons = Daemons::default();
+        let lender = Launcher::Lender(machines.iter().map(|it| it.name.clone()).collect());
+        let mut unnoted = allocation
+            .this_node
+            .iter()
+            .filter(|name| !matches!(job.launcher_on(name), Some(Launcher::Batch)));
+        unnoted.try_for_each(|name| job.note_launcher(name, &lender))?;
         let srun = allocation.daemons(&Installation::find()?.executable, job.path(), machines, true);
         daemons.start_step(srun, job, allocation)?;
         Ok(daemons)
