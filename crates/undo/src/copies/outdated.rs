@@ -17,9 +17,8 @@ use rustix::fs::{self, AtFlags, CWD, XattrFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
 pub(crate) const STAMP: &str = "user.regrow.";
 const NAMES: u64 = 16;
@@ -87,32 +86,24 @@ impl Undo {
             return Ok(());
         }
         let outputs = BTreeSet::from_iter(outputs.filter(|(it, path)| self.is_at(it, path)).map(|it| it.1));
-        let (logs, mut others) = (self.common_logs()?, self.all_under(directories));
-        let is_restored = |status: std::fs::Metadata| {
-            let changed =
-                UNIX_EPOCH + Duration::new(status.ctime().max(0) as u64, status.ctime_nsec() as u32);
-            changed > began && status.modified().is_ok_and(|it| it < began)
-        };
-        // Whoever has restored some files is taken to have restored all of the job's.
-        if others.iter().any(|it| regrow_nfs::symlink_metadata(it).is_ok_and(is_restored)) {
-            others.clear();
-        }
-        for path in outputs.iter().map(PathBuf::from).chain(others) {
+        let (logs, mut findings) = (self.common_logs()?, BTreeSet::new());
+        for path in outputs.iter().map(PathBuf::from).chain(self.all_under(directories)) {
             let Ok(status) = regrow_nfs::symlink_metadata(&path) else { continue };
             if status.is_file()
                 && is_later(&path)
                 && (outputs.contains(&*path) || status.created().ok().is_none_or(|it| it <= time))
                 && identify(path.as_os_str().as_bytes())?.is_some_and(|(_, id)| !logs.contains(&id))
             {
-                let finding =
-                    format!("{} has changed since a resume of which it knows nothing", path.display());
-                return Err(Error::Outdated([finding].into()));
+                findings.insert(format!(
+                    "{} has changed since a resume of which it knows nothing",
+                    path.display()
+                ));
             }
         }
-        Ok(())
+        if findings.is_empty() { Ok(()) } else { Err(Error::Outdated(findings)) }
     }
 
-    /// Files and directories, the nearest first. The job directory is left out, and so is any copy of it.
+    /// The files, the nearest first. The job directory is left out, and so is any copy of it.
     fn all_under(&self, tops: BTreeSet<PathBuf>) -> Vec<PathBuf> {
         let (mut files, mut seen, mut left) = (Vec::new(), 0, VecDeque::from_iter(tops.iter().cloned()));
         let is_job = |it: &Path| regrow_nfs::exists(it.join("undo").join(super::TOKEN));
@@ -122,7 +113,6 @@ impl Undo {
                 match (entry.file_type(), entry.path()) {
                     (Ok(kind), path) if kind.is_file() => files.push(path),
                     (Ok(kind), path) if kind.is_dir() && !tops.contains(&path) && !is_job(&path) => {
-                        files.push(path.clone());
                         left.push_back(path);
                     }
                     _ => {}
