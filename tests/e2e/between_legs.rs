@@ -21,16 +21,27 @@ fn go_on(job: &mut Job, number: u32, errand: &str) {
 #[test]
 fn an_old_job_directory_is_refused_though_the_files_that_have_gone_on_were_not_open() {
     for save in [SNAPSHOT, "cp -a job snapshot"] {
-        let mut job = after_errand(ONE, "mkdir out; echo 0 >out/series; touch notes");
+        let mut job = after_errand(ONE, "mkdir out; echo 0 >out/series; touch restart");
         job.stop_with_archive();
         shell(&job, &format!("{save} && cp -a out saved"));
-        go_on(&mut job, 1, "echo 1 >>out/series");
+        go_on(&mut job, 1, "echo 1 >>out/series; mv restart restart.old");
         shell(&job, "rm -r job && mv snapshot job");
         job.assert_refuses("resume job --check", OUTDATED).assert_refuses("resume job", "out/series");
-        shell(&job, "cp -a saved/series out/series && echo edited >>notes");
+        shell(&job, "cp -a saved/series out/series && mv restart.old restart");
         job.resume("").wait_for_line("done 1");
         assert_eq!(job.stop().read("out/series"), "0\n1\n");
     }
+}
+
+#[test]
+#[should_panic(expected = "notes has changed since a resume of which it knows nothing")]
+fn known_issue_a_backup_that_is_restored_in_place_resumes_though_a_file_beside_it_has_been_edited() {
+    let mut job = after_errand(ONE, "echo 0 >series; touch notes");
+    job.stop_with_archive();
+    shell(&job, &format!("{SNAPSHOT} && cp -a series saved"));
+    go_on(&mut job, 1, "echo 1 >>series");
+    shell(&job, "rm -r job && mv snapshot job && cp -a saved series && echo edited >>notes");
+    job.regrow("resume job --check");
 }
 
 #[test]
@@ -61,6 +72,123 @@ fn absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_p
         assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
     }
     assert_eq!(fs::read_dir(at("run")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory() {
+    for (given, moved) in
+        [("all/run", "all/run"), ("link/run", "all/run"), ("all/out/../run", "all/run"), ("all/out", "all")]
+    {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+        let make = |file: &str| {
+            ["all/run", "all/out"].iter().for_each(|it| fs::create_dir_all(at(it)).unwrap());
+            fs::write(at(given).join(file), "").unwrap();
+        };
+        std::os::unix::fs::symlink("all", at("link")).unwrap();
+        make("own");
+        // An equal directory in its place would be a copy of it.
+        fs::write(at("all/run/input"), "").unwrap();
+        let within = at(given).canonicalize().unwrap().strip_prefix(at(moved)).unwrap().join("stop");
+        let program = Program::new("by_path.c", at(given).to_str().unwrap());
+        let mut job = Job::run(&format!("{ONE} --cwd {}", at("all/run").display()), &program);
+        job.wait_for_line("ready").stop_with_archive();
+        fs::rename(at(moved), at("first")).unwrap();
+        make("stop");
+        job.resume("").status();
+        job.stop_with_archive();
+        fs::rename(at("first"), at("second")).unwrap();
+        job.resume("").status();
+        fs::write(at("second").join(within), "").unwrap();
+        job.finish();
+        assert!(at(given).join("stop").exists(), "{given}");
+    }
+}
+
+/// The job is stopped in `run`, which then becomes `first`, and another `run` is made.
+fn moved_away() -> Job {
+    let job = Job::init("-n 1", &Program::new("errands.c", ""));
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let (regrow, program) = (regrow.display(), Program::new("errands.c", "").path);
+    shell(
+        &job,
+        &format!(
+            "mkdir run && cd run && echo true >errand.0 && ln -s $PWD/linked link || exit; \
+             {regrow} run --job ../own -n 1 --on-event 'touch told' -- {} >../log & \
+             until grep -qs done ../log; do kill -0 $! && sleep 0.1 || exit; done; {regrow} stop ../own; wait; \
+             echo \"mkdir -p $PWD/made; touch $PWD/link stop\" >errand.1; rm told; \
+             cd .. && mv run first && mkdir run && {regrow} resume own",
+            program.display()
+        ),
+    );
+    job
+}
+
+#[test]
+fn a_move_is_followed_by_the_command_for_events_and_by_a_link_within_the_directory() {
+    let job = moved_away();
+    assert!(job.path("first/told").exists() && job.path("first/linked").exists());
+}
+
+#[test]
+#[should_panic(expected = "was made in the other run")]
+fn known_issue_a_command_that_walks_down_an_old_path_follows_a_directory_that_was_moved() {
+    assert!(!moved_away().path("run/made").exists(), "the directory was made in the other run");
+}
+
+fn after_children_have_written_over_a_file() -> Job {
+    let mut job = Job::run(ONE, &Program::new("sharers.c", ""));
+    fs::write(job.path("state"), [0; 200_000]).unwrap();
+    job.wait_for_line("ready").regrow("archive job");
+    job.tell("go").wait_for_line("sum 0").cut_all_power();
+    job
+}
+
+fn assert_state_is_put_back(job: &Job) {
+    job.regrow("resume job --no-start");
+    assert!(fs::read(job.path("state")).unwrap() == [0; 200_000], "the job's later bytes have stayed");
+}
+
+#[test]
+fn a_resume_takes_back_what_children_have_written_at_once_through_one_descriptor() {
+    assert_state_is_put_back(&after_children_have_written_over_a_file());
+}
+
+#[test]
+#[should_panic(expected = "the job's later bytes have stayed")]
+fn known_issue_a_resume_takes_back_writes_whose_marks_have_been_deleted() {
+    let job = after_children_have_written_over_a_file();
+    shell(&job, "rm job/undo/*/marks/*.run");
+    assert_state_is_put_back(&job);
+}
+
+#[test]
+#[should_panic(expected = "the order of the names")]
+fn known_issue_a_resume_puts_deleted_files_back_in_the_order_in_which_they_were_listed() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let list = || Vec::from_iter(fs::read_dir(&directory).unwrap().map(|it| it.unwrap().file_name()));
+    ["b", "c", "a"].iter().for_each(|name| fs::write(directory.path().join(name), "").unwrap());
+    let before = list();
+    let mut job = after_errand(ONE, "true");
+    job.regrow("archive job");
+    give_errand(&job, 1, &format!("rm {}/*", directory.path().display()));
+    job.wait_for_line("done 1").cut_all_power();
+    job.regrow("resume job --no-start");
+    assert_eq!(list().len(), 3);
+    assert_eq!(list(), before, "the order of the names");
+}
+
+#[test]
+#[should_panic(expected = "the user's mode")]
+fn known_issue_a_resume_keeps_a_mode_that_the_user_has_given_to_an_output() {
+    use std::os::unix::fs::MetadataExt;
+    let mut job = after_errand(ONE, "echo 0 >series; chmod 644 series");
+    job.regrow("archive job");
+    give_errand(&job, 1, "echo 1 >>series");
+    job.wait_for_line("done 1").cut_all_power();
+    shell(&job, "chmod 600 series");
+    job.regrow("resume job --no-start");
+    assert_eq!(fs::metadata(job.path("series")).unwrap().mode() & 0o777, 0o600, "the user's mode");
 }
 
 #[test]

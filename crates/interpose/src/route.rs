@@ -229,7 +229,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(result) = files::trail::follow(call) {
         return Routed::Answered(result);
     }
-    let mut moved_paths = Vec::new();
+    let (asked, mut moved_paths) = (call, Vec::new());
     let mut call = undoing::moved::follow(call, &mut moved_paths);
     if let Some(result) = crate::last_words::before_call(call) {
         return Routed::Answered(result);
@@ -278,6 +278,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     let listed = files::semaphores::list_opening(call);
     files::note_unseen_reads(call);
     files::nfs::note_stores(call);
+    let offset_turn = undoing::shared_offsets::OffsetTurn::take(call);
     let file_call = crate::outage::others::FileCall::begin(call);
     let is_send = matches!(call.number, SYS_sendto | SYS_sendmsg | SYS_sendmmsg);
     let result = match kind {
@@ -305,6 +306,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         Kind::Clock if threads::is_rank() => time::answer(call),
         _ => answer(call, kind),
     };
+    if result == Some(undoing::moved::FOLLOW_AGAIN) {
+        return route(asked, stack);
+    }
     let is_recorded = result.is_some() && threads::is_rank();
     let result = result.or_else(|| identity::translate_thread(call));
     let mut result = result.or_else(|| code::before_kernel(call));
@@ -330,7 +334,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(file_call) = file_call {
         result = Some(file_call.finish(result));
     }
-    if pass.is_some() || !moved_paths.is_empty() {
+    if pass.is_some() || offset_turn.is_some() || !moved_paths.is_empty() {
         result.get_or_insert_with(|| call.execute());
     }
     if !is_recorded && !threads::is_inside() {

@@ -218,6 +218,9 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         return None;
     }
     turns::enter(Ask::Path(place.directory, path), |session| {
+        if crate::undoing::moved::is_outdated() {
+            return crate::undoing::moved::FOLLOW_AGAIN;
+        }
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&show(path));
         }

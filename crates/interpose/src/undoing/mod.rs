@@ -7,6 +7,7 @@
 pub mod calls;
 pub mod moved;
 pub mod others;
+pub mod shared_offsets;
 pub mod times;
 pub mod unsynced;
 

@@ -1,30 +1,52 @@
 //! Makes the absolute paths of a rank, its script and its children follow the [directories that were moved](regrow_undo::copies::moved).
 
 use crate::files::{parent, second_place};
-use crate::syscall::Syscall;
+use crate::syscall::{Returned, Syscall};
 use regrow_shm::Board;
 use regrow_undo::copies::moved::Moves;
+use std::cell::Cell;
 use std::ffi::CString;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 /// The latest leg in which this process has looked, and what it found. No lock would be safe in a handler or after a fork.
 static KNOWN: AtomicPtr<(u32, Option<Moves>)> = AtomicPtr::new(std::ptr::null_mut());
 
+/// The result of a call that was not made, because it [is outdated](is_outdated). No program gets it from the kernel.
+pub const FOLLOW_AGAIN: Returned = -513;
+
+thread_local!(static FOLLOWED_IN_LEG: Cell<Option<u32>> = const { Cell::new(None) });
+
+/// Whether the job has been stopped and resumed since the paths of this thread's call were followed.
+pub fn is_outdated() -> bool {
+    FOLLOWED_IN_LEG.get().is_some_and(|leg| Board::inherited().is_some_and(|board| board.leg() != leg))
+}
+
 /// The call to make in the place of this one. `paths` keeps what that points to.
 #[inline(never)]
 pub fn follow(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
+    if !crate::threads::is_inside() {
+        FOLLOWED_IN_LEG.set(None);
+    }
     let places = crate::route::place_of(call).into_iter().chain(second_place(call)).map(|it| it.argument);
     for argument in places.chain((call.number == libc::SYS_execve).then_some(0)) {
-        if let Some(path) = Some(call.path(argument)).filter(|it| it.starts_with(b"/")).and_then(moved) {
+        if let Some(path) =
+            Some(call.path(argument)).filter(|it| it.starts_with(b"/")).and_then(|it| moved(call, it))
+        {
             call = call.with(argument, paths.push_mut(path).as_ptr() as usize);
         }
     }
     call
 }
 
-fn moved(path: &[u8]) -> Option<CString> {
+fn moved(call: Syscall, path: &[u8]) -> Option<CString> {
     let board = Board::lent().or_else(Board::inherited)?;
-    let leg @ 1.. = board.leg() else { return None };
+    let leg = board.leg();
+    if !crate::threads::is_inside() {
+        FOLLOWED_IN_LEG.set(FOLLOWED_IN_LEG.get().or(Some(leg)));
+    }
+    if leg == 0 {
+        return None;
+    }
     // SAFETY: what it points to is never changed or freed.
     let moves = match unsafe { KNOWN.load(Ordering::Acquire).as_ref() } {
         Some((of, moves)) if *of == leg => moves,
@@ -36,7 +58,19 @@ fn moved(path: &[u8]) -> Option<CString> {
             &known.1
         }
     };
-    let moved = moves.as_ref()?.follow(path)?;
+    let moved = moves.as_ref()?.follow_through_links(path, follows_last_link(call))?;
     // The job directory itself may have been put under the old path.
     CString::new(moved).ok().filter(|_| !path.starts_with(&[parent(&board.undo()), b"/"].concat()))
+}
+
+fn follows_last_link(call: Syscall) -> bool {
+    use libc::*;
+    match call.number {
+        SYS_chdir | SYS_stat | SYS_access | SYS_faccessat | SYS_truncate | SYS_chmod | SYS_fchmodat
+        | SYS_execve => true,
+        SYS_newfstatat | SYS_faccessat2 | SYS_utimensat => call.int(3) & AT_SYMLINK_NOFOLLOW == 0,
+        SYS_statx => call.int(2) & AT_SYMLINK_NOFOLLOW == 0,
+        _ => (crate::route::place_of(call).and_then(|place| crate::files::flags_of(call, place)))
+            .is_some_and(|flags| flags & (O_NOFOLLOW | O_EXCL) == 0),
+    }
 }

@@ -1,0 +1,45 @@
+//! Children and scripts that write through one inherited descriptor move each other's offset. The records name the bytes at the
+//! offset that a process has seen, so its write must land there. Those that write over a file's bytes therefore take turns.
+
+use crate::syscall::{Syscall, borrow, failure};
+use libc::*;
+use regrow_shm::Board;
+use std::os::fd::{AsRawFd, RawFd};
+
+/// A lock on the last byte of the board, which all processes of one rank have.
+pub struct OffsetTurn(RawFd);
+
+impl OffsetTurn {
+    /// `None` if the call needs none.
+    pub fn take(call: Syscall) -> Option<OffsetTurn> {
+        let target = match call.number {
+            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendfile => call.int(0),
+            // Not `splice`, which may wait for a process that needs a turn itself.
+            SYS_copy_file_range => call.int(2),
+            _ => return None,
+        };
+        if target < 0 || crate::threads::is_rank() {
+            return None;
+        }
+        let board = Board::lent().or_else(Board::inherited).filter(|board| board.cut() > 0)?;
+        let (_, range) = super::calls::changed_through_descriptor(call).filter(|it| !it.1.is_empty())?;
+        let status = rustix::fs::fstat(borrow(target)).ok()?;
+        (status.st_mode & S_IFMT == S_IFREG && range.start < status.st_size as u64).then(|| {
+            let turn = OffsetTurn(board.0.as_raw_fd());
+            turn.lock(F_WRLCK);
+            turn
+        })
+    }
+
+    fn lock(&self, kind: i32) {
+        let lock = flock { l_type: kind as i16, l_whence: 0, l_start: i64::MAX, l_len: 1, l_pid: 0 };
+        let args = [self.0 as usize, F_SETLKW as usize, &raw const lock as usize, 0, 0, 0];
+        while (Syscall { number: SYS_fcntl, args }).execute() == failure(EINTR) {}
+    }
+}
+
+impl Drop for OffsetTurn {
+    fn drop(&mut self) {
+        self.lock(F_UNLCK);
+    }
+}
