@@ -603,6 +603,14 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`regrow kill` said that no machine answers](bugs/orders-give-up-on-slow-machines.md) | it waited 1.4 s, whatever the failure timeout |
 | [A job never ended if `SIGCHLD` was ignored](bugs/ignored-sigchld-hangs-the-job.md) | the kernel discarded the status of each rank |
 | [A standby launcher cancelled another job of its allocation](bugs/slurm-standby-cancels-a-second-job.md) | it took the allocation for its own |
+| [`rack="east"` was two racks](bugs/quoted-rack-is-two-racks.md) | quotes were taken only from the ends of a line |
+| [`join` and a standby launcher tried only once before a time limit](bugs/one-try-before-a-time-limit.md) | a child that a rank had just then cost the job |
+| [`drain` said that a launcher's machine could be switched off](bugs/drain-passes-a-launchers-machine.md) | it knew only the job's own batch host, and only while that had a daemon |
+| [Root's order for one user's job reached another's](bugs/root-follows-a-link-to-another-users-job.md) | a link led to the other job's key |
+| [A resume kept what children had written through one descriptor](bugs/shared-offset-hides-writes-from-a-resume.md) | they moved each other's offset between the record and the write |
+| [A model's own rename hid an outdated job directory](bugs/rotation-hides-an-outdated-job-directory.md) | a renamed file was taken for a restored one |
+| [A moved run wrote into another, through a link or a parent](bugs/moved-run-writes-into-another.md) | only the text of a path was compared with the old one |
+| [The first call after a move took the old path](bugs/first-call-after-a-move-takes-the-old-path.md) | its path had been followed before the capture |
 | [A node rebooted before its daemon was up](bugs/slurm-node-reboots-before-its-daemon-is-up.md) | srun still had a connection to it, and killed every daemon |
 | [A job in `srun --pty` was stopped for a failure that never happened](bugs/slurm-interactive-job-is-stopped.md) | the login node was taken for a failed batch host |
 | [A heterogeneous allocation was refused](bugs/slurm-heterogeneous-job-is-refused.md) | `squeue` gives a line for each component |
