@@ -2,33 +2,25 @@
 
 use regrow_tests::{Job, Program, Slurm};
 
-fn errands(slurm: &Slurm) -> Job {
+fn start(slurm: &Slurm) -> Job {
     let mut job = slurm.prepare(5);
-    Program::new("errands.c", "").copy_to(&job.path("errands"));
+    Program::new("passing_child.c", "").copy_to(&job.path("model"));
     slurm.submit(
         &mut job,
-        "sbatch --no-kill --exclusive -N5 --time=15 --wrap 'regrow run --job job -k 2 --slots 1 -n 5 ./errands'",
+        "sbatch --no-kill --exclusive -N5 --time=15 --wrap 'regrow run --job job -k 2 --slots 1 -n 5 ./model'",
     );
     job.wait_until("redundancy", |status| status.can_lose == 1);
     job
 }
 
-fn have_children_until_go(slurm: &Slurm, job: &mut Job) {
-    slurm.shell(
-        job,
-        "echo 'touch busy$REGROW_RANK; until [ -e go ]; do sleep 0.1; done' >draft; mv draft errand.0",
-    );
-    (0..5).for_each(|rank| _ = job.wait_for_file(&format!("busy{rank}")));
-}
-
 #[test]
 fn a_standby_launcher_tries_again_after_a_refused_stop() {
     let slurm = Slurm::start(5);
-    let mut job = errands(&slurm);
+    let mut job = start(&slurm);
     slurm.shell(&job, "regrow drain job n1 --force");
-    have_children_until_go(&slurm, &mut job);
+    job.tell("busy").wait_for_line("all have children");
     slurm.kill_and_report(&job, "n1");
-    job.wait_for_warning("cannot stop").tell("go");
+    job.wait_for_warning("cannot").tell("go");
     job.wait("the stop", |job| {
         slurm.shell(job, "regrow status job --json || true").contains(r#""state":"stopped""#).then_some(())
     });
@@ -37,11 +29,11 @@ fn a_standby_launcher_tries_again_after_a_refused_stop() {
 #[test]
 fn lent_nodes_are_drained_though_the_first_try_is_called_off() {
     let slurm = Slurm::start(6);
-    let mut job = errands(&slurm);
+    let mut job = start(&slurm);
     super::lend_in_haste(&slurm, &job, 1);
     job.wait_until("the spare", |status| status.is_up("n6"));
     slurm.shell(&job, "regrow drain job n5");
-    have_children_until_go(&slurm, &mut job);
+    job.tell("busy").wait_for_line("all have children");
     slurm.shell(&job, "echo 0:00 >soon && mv soon left");
     job.wait("the refusal", |job| slurm.shell(job, "cat slurm-2.out").contains("called off").then_some(()));
     job.tell("go").wait_until("the drain", |status| status.machine("n6").unwrap().state == "drained");
