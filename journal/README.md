@@ -551,6 +551,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A scratch file moved from NFS to a small disk](bugs/scratch-file-moves-from-nfs-to-a-small-disk.md) | NFS has no `O_TMPFILE` |
 | [A new file was refused to other ranks](bugs/new-file-is-refused-to-other-ranks-on-nfs-3.md) | on NFS 3 it has no mode at first |
 | [A removed log stalled the job](bugs/removed-log-stalls-and-halts-on-nfs.md) | a stale handle was taken for an outage |
+| [Carried files came back altered](bugs/carried-files-come-back-altered.md) | times, order and outsiders were left out |
 | [An open input that had been replaced halted every later recovery](bugs/replaced-input-halts-a-recovery.md) | only a resume used its copy |
 | [A calendar that was ahead could excuse an outsider's change](bugs/calendar-ahead-excuses-a-change.md) | no skew was allowed |
 | [A copy within one file read its own output](bugs/copy-within-a-file-reads-its-own-output.md) | its length was not cut first |

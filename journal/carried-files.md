@@ -23,7 +23,7 @@ A capture takes up such an entry only while no command runs, so that its change 
 A change that was under way at the failure may be in the lists and not in the copy. The copies that a rename or an edit concerns are therefore withheld until its result is known.
 A successor that finds the result in its predecessor's claims puts the files back once more.
 
-A change by a program outside the job is noticed only if the rank then opens or reads the file. Otherwise it is lost with that disk.
+A program outside the job lists nothing. So before a rank uses a carried file or its directory, it compares the file's size and time with the copy's, and lists any difference. A change that it has not met is lost with that disk.
 
 ## One name for two computers' files
 
@@ -34,7 +34,7 @@ So a name gets an alias only if another group has a new file there, or an earlie
 
 ## Cost
 
-Up to 32 MiB in each rank's memory and checkpoints, and one more copy of each write to such a file. That was not measured.
+Up to 32 MiB in each rank's memory and checkpoints, one more copy of each write to such a file, and one more receipt after each change on an own disk. That was not measured.
 
 ## What remains
 

@@ -66,6 +66,43 @@ fn a_file_is_not_put_back_without_the_change_of_a_command_or_another_rank() {
 }
 
 #[test]
+fn files_that_are_put_back_have_their_times() {
+    let steps = "2:write:/mnt/c 2:append:/mnt/b 2:write:/mnt/a 2:update:/mnt/c *:wait:go";
+    let times = "stat -c %y /mnt/a /mnt/b /mnt/c";
+    let commands =
+        format!("ssh b {times} >times; lose b; finish; ssh d {times} | cmp - times && echo same times");
+    assert_says(
+        &format!("{SPARE} --checkpoint-every 1h"),
+        PLAIN,
+        steps,
+        &commands,
+        &["same times", "exit 0"],
+    );
+}
+
+#[test]
+fn a_file_is_not_put_back_without_an_outsiders_change_that_its_rank_has_met() {
+    let cases = [
+        ("truncate -s 0", "2:append:/mnt/f"),
+        ("truncate -s 1", "2:update:/mnt/f"),
+        ("rm", "2:absent:/mnt/f"),
+    ];
+    for (change, meeting) in cases {
+        let steps = format!("2:append:/mnt/f *:wait:go {meeting} *:wait:end 2:read:/mnt/f");
+        let commands = format!("ssh b {change} /mnt/f; touch go; reach end; lose b; touch end; ended");
+        assert_says(&format!("{SPARE} --checkpoint-every 1h"), PLAIN, &steps, &commands, LEFT);
+    }
+}
+
+/// They may come in another order, so the job must halt until that is kept.
+#[test]
+#[should_panic(expected = "it looks for /mnt, which the job has left")]
+fn known_issue_a_rank_can_list_the_files_that_have_followed_it() {
+    let steps = "2:write:/mnt/b 2:write:/mnt/a *:wait:go 2:list:/mnt/*";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", &["exit 0"]);
+}
+
+#[test]
 fn a_file_is_not_put_in_the_place_of_one_that_the_spare_had_before() {
     let (steps, commands) = ("2:append:/mnt/f *:wait:go", "lose b; finish; echo d: $(ssh d cat /mnt/f).");
     assert_says_after(

@@ -57,6 +57,10 @@ pub enum Change {
     Gone,
     /// It gets a second name, by which it may be changed.
     Linked,
+    /// Somebody has changed or removed it, who may not have listed that.
+    Noticed,
+    /// It is whole on this computer again.
+    PutBack,
     /// The lost file of that name is known by this one from now on.
     AliasOf(Vec<u8>),
 }
@@ -175,6 +179,8 @@ pub struct Lists {
     /// Digests of the names that the group has ever changed here, and of the new files that each other group has made.
     changed_here: BTreeSet<u64>,
     made_here: BTreeSet<(u32, u64)>,
+    /// The directories in which the group has put a file back.
+    refilled: BTreeSet<Vec<u8>>,
     /// The directories on this computer that this group and another have each been told they made.
     joint: BTreeSet<Vec<u8>>,
     /// A name that has been removed, and was one of those or above one.
@@ -401,10 +407,14 @@ impl Lists {
             self.append(Event::Traced { path: path.into(), is_removal, has_job_mount, cut })
         };
         match change {
-            Change::Directory { .. } | Change::Gone | Change::Linked | Change::AliasOf(_) => Ok(()),
+            Change::Directory { .. }
+            | Change::Gone
+            | Change::Linked
+            | Change::Noticed
+            | Change::AliasOf(_) => Ok(()),
             Change::Removed => note(path, true),
             Change::RenamedFrom(from) => note(&from, true).and_then(|()| note(path, false)),
-            Change::Made { .. } | Change::Written => note(path, false),
+            Change::Made { .. } | Change::Written | Change::PutBack => note(path, false),
         }
     }
 
@@ -453,7 +463,7 @@ impl Lists {
                 Some(arrival) => arrival.1 = leg,
                 None => self.arrivals.push((group, leg)),
             },
-            Event::Changed { change: Change::Linked, .. } => {}
+            Event::Changed { change: Change::Linked | Change::Noticed, .. } => {}
             Event::Changed { path, .. } if group == self.viewer.group => {
                 _ = self.changed_here.insert(digest_of(path))
             }
@@ -508,6 +518,9 @@ impl Lists {
             Event::Changed { path, change: Change::Linked, .. } => {
                 self.own.get_mut(&path).into_iter().for_each(|it| it.author = Author::Others)
             }
+            Event::Changed { path, change: Change::Noticed, author, .. } => {
+                self.own.get_mut(&path).into_iter().for_each(|it| it.author = it.author.and_then(author))
+            }
             Event::Changed { path, change: Change::AliasOf(name), .. } => {
                 if is_own && let Some(lost) = self.own.get_mut(&name) {
                     let lost = std::mem::replace(lost, Name { kind: Kind::Removed, disk: NOWHERE, ..*lost });
@@ -515,6 +528,9 @@ impl Lists {
                 }
             }
             Event::Changed { path, change, disk, seconds, author, .. } => {
+                if is_own && change == Change::PutBack {
+                    self.refilled.extend(above(&path).next().map(Vec::from));
+                }
                 let is_unshared =
                     |mounts: &Mounts| upwards(&path).find_map(|it| mounts.get(it)) == Some(&true);
                 let disk =
@@ -714,7 +730,8 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
         Change::Directory { mode, is_new: is_absent } => {
             Name { kind: Kind::Directory { mode }, is_new: is_new(is_absent), ..now }
         }
-        Change::Gone | Change::Linked | Change::AliasOf(_) => return,
+        Change::Gone | Change::Linked | Change::Noticed | Change::AliasOf(_) => return,
+        Change::PutBack => Name { author: after(old), ..now },
         Change::Written if old.is_some_and(|old| old.disk != now.disk) => {
             Name { disk: NOWHERE, author: after(old), ..now }
         }

@@ -99,12 +99,14 @@ impl Session<'_> {
         let found = &mut files.table[fd].found;
         files.remade.note_write(found.at.id, end.saturating_sub(landed.len() as u64), landed);
         if result > 0 {
-            files.carried.note_write(&found.at, end - landed.len() as u64, landed);
+            files.carried.note_append(&found.at, end - landed.len() as u64, landed);
         }
         if result > 0 && moves_offset {
             found.offset = end;
         }
         let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(found.offset));
+        let at = found.at.clone();
+        self.stamp_copies(vec![at]);
         result
     }
 

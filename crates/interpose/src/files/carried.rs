@@ -9,12 +9,13 @@ use super::location::{Location, open_path};
 use super::moved;
 use super::own_disk::this_host;
 use super::scratch::Attributes;
-use super::table::Found;
+use super::table::{Found, Version, examine, version_of};
 use crate::Session;
+use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
 use regrow_undo::identity::FileId;
-use regrow_undo::own_disks::{Change, Standing, plain_name};
+use regrow_undo::own_disks::{Author, Change, Standing, plain_name};
 use rustix::fs::{self, CWD, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::collections::BTreeMap;
@@ -37,6 +38,8 @@ struct Copy {
     helped: u64,
     bytes: Vec<u8>,
     attributes: Attributes,
+    /// That of the file, unless a receipt has yet to give it after a change.
+    version: Option<Version>,
     /// Where it has been found or put, after a move.
     place: Option<Vec<u8>>,
 }
@@ -104,7 +107,7 @@ impl Carried {
             self.forget(&file.path);
         }
         let copy = self.find(file)?;
-        copy.attributes.touch();
+        copy.touch();
         copy.bytes.resize(copy.bytes.len() + added as usize, 0);
         Some(&mut copy.bytes)
     }
@@ -113,6 +116,13 @@ impl Carried {
         if let Some(bytes) = self.change(file, start + written.len() as u64) {
             bytes[start as usize..][..written.len()].copy_from_slice(written);
         }
+    }
+
+    pub fn note_append(&mut self, file: &Location, start: u64, written: &[u8]) {
+        if self.find(file).is_some_and(|it| it.bytes.len() as u64 != start) {
+            self.forget(&file.path);
+        }
+        self.note_write(file, start, written);
     }
 
     /// `call` has changed the file's length or attributes.
@@ -143,7 +153,18 @@ fn read_all(file: BorrowedFd, len: u64) -> Option<Vec<u8>> {
     (super::lending::read_at(file.as_raw_fd(), &mut bytes, 0) == Ok(bytes.len())).then_some(bytes)
 }
 
+fn version_at(path: &[u8]) -> Option<Version> {
+    examine(CWD, path).ok().as_ref().map(version_of)
+}
+
 impl Copy {
+    /// This time stands only if the rank fails before the receipt of the true one.
+    fn touch(&mut self) {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
+        self.attributes.set_modified(now.tv_sec, now.tv_nsec);
+        self.version = None;
+    }
+
     /// Makes the file at `path` the same as this, and leaves it alone if it is.
     fn write(&self, path: &[u8]) -> Result<FileId> {
         let (len, mode) = (self.bytes.len() as u64, Mode::RUSR | Mode::WUSR);
@@ -152,6 +173,7 @@ impl Copy {
                 && read_all(file.as_fd(), len).as_ref() == Some(&self.bytes)
         };
         if let Some(file) = open_path(CWD, path).ok().filter(is_same) {
+            self.attributes.apply(file.as_raw_fd());
             return FileId::of(file.as_fd());
         }
         crate::undoing::unsynced::note(&board(), path, false);
@@ -169,12 +191,75 @@ impl Copy {
 }
 
 impl Session<'_> {
+    /// The rank has changed these files, and their copies. A receipt gives those their times, by which a program may choose one.
+    pub(super) fn stamp_copies(&mut self, mut changed: Vec<Location>) {
+        // Which of them have copies depends on the checkpoint, so that must not decide whether there is a receipt.
+        changed.retain(|it| it.host.is_some() && self.outside.files.own_disk.spans_hosts);
+        if changed.is_empty() {
+            return;
+        }
+        let versions = self.remember(Question::about(libc::SYS_statx, 0), |session| {
+            let look = |it: &Location| {
+                let copy = session.outside.files.carried.0.get(plain_name(&it.path));
+                let place = copy
+                    .and_then(|it| it.place.as_ref())
+                    .filter(|place| plain_name(place) == plain_name(&it.path));
+                version_at(place.unwrap_or(&it.path))
+            };
+            Vec::from_iter(changed.iter().map(look))
+        });
+        let carried = &mut self.outside.files.carried;
+        for (file, version) in changed.iter().zip(versions) {
+            let Some(copy) = carried.0.get_mut(plain_name(&file.path)) else { continue };
+            match version.filter(|it| it.0 == copy.bytes.len() as u64) {
+                Some((_, seconds, nanoseconds)) => {
+                    copy.attributes.set_modified(seconds, nanoseconds.into());
+                    copy.version = version;
+                }
+                None => carried.forget(&file.path),
+            }
+        }
+    }
+
+    /// Live, before the rank uses these files or lists these directories. A program outside the job lists no change. So the rank
+    /// does that for any which it might now learn of, or hide by one of its own.
+    pub(super) fn drop_outdated_copies(&mut self, paths: impl FnOnce() -> Vec<Vec<u8>>) {
+        let copies = &mut self.outside.files.carried.0;
+        let mut outdated = Vec::new();
+        for path in if copies.is_empty() { Vec::new() } else { paths() } {
+            let differs = |at: &[u8], copy: &Copy| copy.version.is_some() && version_at(at) != copy.version;
+            if copies.get(plain_name(&path)).is_some_and(|copy| differs(&path, copy)) {
+                copies.remove(plain_name(&path));
+                outdated.push(path);
+                continue;
+            }
+            let place = |name: &Vec<u8>, copy: &Copy| {
+                copy.place.clone().filter(|it| plain_name(it) == name).unwrap_or_else(|| name.clone())
+            };
+            let inside = [&path[..], b"/"].concat()..[&path[..], b"0"].concat();
+            let found = copies.extract_if(inside, |name, copy| {
+                super::parent(name) == path && differs(&place(name, copy), copy)
+            });
+            outdated.extend(found.map(|(name, copy)| place(&name, &copy)));
+        }
+        let cut = self.recorder.cut();
+        for path in outdated {
+            self.in_job_directory(|_| {
+                with_lists(&board(), |lists| {
+                    lists.follow()?;
+                    lists.author = Author::Rank { rank: board().rank(), helped: inventory::new_helped() };
+                    lists.list(&path, Change::Noticed, cut)
+                })
+            });
+        }
+    }
+
     /// The rank has created the file, or else emptied it.
     pub(super) fn carry_from_start(&mut self, found: &Found, is_new: bool) {
         let (files, at) = (&mut self.outside.files, &found.at);
         if let Some(copy) = files.carried.0.get_mut(plain_name(&at.path)).filter(|_| !is_new) {
             copy.bytes.clear();
-            copy.attributes.touch();
+            copy.touch();
         } else if let Some(host) = at.host.filter(|_| files.own_disk.spans_hosts) {
             files.carried.forget(&at.path);
             // A description that is open already may know it as it was on another computer.
@@ -186,7 +271,8 @@ impl Session<'_> {
                 && inventory::viewer(&board()).is_private(&at.path)
             {
                 let (bytes, attributes) = (Vec::new(), Attributes::of_new_file(found.mode.into()));
-                let copy = Copy { ids: vec![at.id], host, helped: 0, bytes, attributes, place: None };
+                let copy =
+                    Copy { ids: vec![at.id], host, helped: 0, bytes, attributes, version: None, place: None };
                 files.carried.0.insert(plain_name(&at.path).into(), copy);
             }
         }
@@ -219,6 +305,7 @@ impl Session<'_> {
             let known = earlier.remove(plain_name(&path)).map_or(0, |it| it.helped);
             if len <= room
                 && (is_alone || helped == known)
+                && let version @ Some(_) = version_at(&path)
                 && let Ok(file) = open_path(CWD, &path)
                 && let Some((id, bytes)) = FileId::of(file.as_fd()).ok().zip(read_all(file.as_fd(), len))
             {
@@ -229,6 +316,7 @@ impl Session<'_> {
                     helped,
                     bytes,
                     attributes,
+                    version,
                     place: Some(path.clone()),
                 };
                 self.outside.files.carried.0.insert(plain_name(&path).into(), copy);
@@ -260,7 +348,7 @@ impl Session<'_> {
                     let id = copy.write(&path)?;
                     copy.ids.retain(|&it| it != id);
                     copy.ids.push(id);
-                    is_lost.then(|| lists.list(&path, Change::Made { is_new: false }, cut)).transpose()?;
+                    is_lost.then(|| lists.list(&path, Change::PutBack, cut)).transpose()?;
                     Ok(Some(path))
                 })
             });

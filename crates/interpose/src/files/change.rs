@@ -310,6 +310,7 @@ impl Session<'_> {
         self.outside.files.take_back_copies(withheld);
         if let (0, Some(edit)) = (result, &edit) {
             self.outside.files.carried.note_edit(&edit.file, call);
+            self.stamp_copies(vec![edit.file.clone()]);
         }
         let len = match call.number {
             SYS_truncate | SYS_ftruncate => call.args[1],

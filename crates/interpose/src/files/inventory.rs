@@ -75,12 +75,12 @@ fn is_beside_rank(board: &Board<BorrowedFd>) -> bool {
     crate::script::is_watched() && board.rank_process().is_some()
 }
 
+pub(super) fn new_helped() -> u64 {
+    super::claims::key(&(this_host(), regrow_shm::clock())) | 1
+}
+
 fn author(board: &Board<BorrowedFd>) -> Author {
-    let helped = if crate::threads::is_rank() {
-        0
-    } else {
-        super::claims::key(&(this_host(), regrow_shm::clock())) | 1
-    };
+    let helped = if crate::threads::is_rank() { 0 } else { new_helped() };
     if is_beside_rank(board) { Author::Others } else { Author::Rank { rank: board.rank(), helped } }
 }
 
@@ -209,6 +209,10 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
     uses
 }
 
+pub(super) fn names_used_by(call: Syscall) -> Vec<Vec<u8>> {
+    uses(call).into_iter().map(|(path, _)| path).collect()
+}
+
 /// Why the job must halt rather than use `path` so. If it may go on, what the call needs has been put in place.
 fn why_missed(board: &Board<BorrowedFd>, path: &[u8], how: Use) -> Result<Option<String>> {
     let depth = if let Use::List(depth) = how { depth } else { (how == Use::DeleteIfEmpty).into() };
@@ -218,7 +222,11 @@ fn why_missed(board: &Board<BorrowedFd>, path: &[u8], how: Use) -> Result<Option
                 && (how != Use::DeleteIfEmpty || loss == Loss::Elsewhere(Kind::File))
         };
         let below = || (depth > 0).then(|| lists.lost_within(path).find(is_seen)).flatten();
-        lists.lost_at(path).or_else(below).map(|(name, loss)| (name.to_vec(), loss))
+        // Shells and `ls` sort what they find.
+        let is_reordered =
+            how == Use::List(1) && lists.is_reordered(path) && !is_command(&["sh", "bash", "ls"]);
+        let order = is_reordered.then_some((path, Loss::Elsewhere(Kind::File)));
+        lists.lost_at(path).or_else(below).or(order).map(|(name, loss)| (name.to_vec(), loss))
     };
     let lost = with_lists(board, |lists| {
         if lists.is_group_alone(board.ranks_here()) && find(lists).is_none() {

@@ -209,6 +209,7 @@ impl Session<'_> {
             (table[fd].state, table[fd].found.is_linkable) = (State::Scratch, table[other].found.is_linkable);
         } else if flags & (O_CREAT | O_TRUNC) != 0 {
             self.put_off_sync(fd);
+            self.stamp_copies(vec![self.outside.files.table[fd].found.at.clone()]);
         }
         result
     }

@@ -163,6 +163,7 @@ impl Session<'_> {
     /// Live, before one of the rank's own calls.
     pub(super) fn refuse_if_missed(&mut self, call: Syscall) {
         self.refresh_for(call);
+        self.drop_outdated_copies(|| inventory::names_used_by(call));
         if board().ranks_here() != 0
             && let Some(refusal) = self.in_job_directory(|_| inventory::refusal(&board(), call))
         {
@@ -180,6 +181,7 @@ impl Session<'_> {
     pub(crate) fn list_before_change(&mut self, fd: RawFd) {
         let table = &self.outside.files.table;
         if !table.contains(fd) || table[fd].found.at.host.is_some() {
+            self.drop_outdated_copies(|| vec![super::path_of(fd)]);
             let cut = self.recorder.cut();
             self.in_job_directory(|_| inventory::list_written(&board(), cut, fd));
         }

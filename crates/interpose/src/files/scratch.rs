@@ -51,9 +51,8 @@ impl Attributes {
         Attributes { mode, times: [(0, UTIME_NOW); 2], ..Attributes::default() }
     }
 
-    /// The file has been modified.
-    pub(super) fn touch(&mut self) {
-        self.times[1] = (0, UTIME_NOW);
+    pub(super) fn set_modified(&mut self, seconds: i64, nanoseconds: i64) {
+        self.times[1] = (seconds, nanoseconds);
     }
 
     pub(super) fn of(fd: RawFd) -> Attributes {

@@ -864,10 +864,11 @@ impl Session<'_> {
         }
         let run = &mut self.outside.files.run;
         *run = Run { made_here: run.made_here, ..Run::default() };
-        for fd in written {
+        for &fd in &written {
             self.put_off_sync(fd);
             self.outside.files.table[fd].written = None;
         }
+        self.stamp_copies(written.iter().map(|&fd| self.outside.files.table[fd].found.at.clone()).collect());
     }
 }
 

@@ -45,6 +45,14 @@ impl Lists {
         own.collect()
     }
 
+    /// Whether the group's names in that directory may now come in another order.
+    pub fn is_reordered(&self, directory: &[u8]) -> bool {
+        let is_in_it = |path: &[u8]| super::above(path).next() == Some(directory);
+        let mut names = super::within(&self.own, directory)
+            .filter(|(path, it)| it.kind != Kind::Removed && is_in_it(path));
+        self.refilled.contains(directory) && names.nth(1).is_some()
+    }
+
     pub fn standing(&self, name: &[u8], rank: u32, helped: u64) -> Standing {
         let path = self.present_alias(name).unwrap_or_else(|| name.into());
         match self
