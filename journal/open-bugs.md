@@ -28,6 +28,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - An absolute link that is pointed elsewhere.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
 - A pointer into two or three small records, which needs gfortran 13 or later.
+- The leak sanitizer after a restore, a listing of the rank's own descriptors, and a long here-document. An independent test showed each.
 - Boehm's collector within a callback, or beside a small stack.
 - A stack with only a few KiB left, one whose limit is raised under a finite hard limit, and Valgrind.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
