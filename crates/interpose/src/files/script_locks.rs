@@ -42,8 +42,6 @@ impl ProcessLocks {
 
     /// This process has just been restored. The error is a reason, for the user.
     pub fn retake(&self, board: &Board<BorrowedFd>) -> Result<(), String> {
-        // The process has just been restored, perhaps on another computer.
-        super::own_disk::forget_host();
         if self.locks.is_empty() {
             return Ok(());
         }

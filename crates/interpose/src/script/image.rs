@@ -39,6 +39,7 @@ pub fn take(kind: &str, suffix: &str, pipes: &[RawFd]) -> Taken {
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
+            crate::files::forget_host();
             crate::identity::script::keep_pid(pid);
             super::members::watch();
             Taken::Restored
