@@ -396,6 +396,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Regrow's own frame hid a timer's place](bugs/own-frame-hides-the-caller.md) | the compiler inlined a reading into the function that looks at the stack |
 | [A trap for `SIGUSR1` finished an unfinished job](bugs/trap-for-a-notice.md) | it killed the program, and the script's 0 counted |
 | [A wrapper's filter or monitor made every failure halt the job](bugs/filter-or-monitor-halts.md) | no checkpoint held the processes beside the rank |
+| [A wrapper's `mkdir` made a failure halt the job](bugs/wrapper-had-changed-a-file.md) | any change before or after the program raised a fence |
 | [An interrupt that bash had dropped halted the job](bugs/dropped-interrupt.md) | the handler that bash sets for a wait was taken for a trap |
 | [A script that tested for its own log could not run again](bugs/status-of-an-unfinished-log.md) | the status showed what the first run had written later |
 | [A failure long after a command that was not waited for halted the job](bugs/command-not-waited-for.md) | the child's end had no receipt that replay could find |
