@@ -23,11 +23,16 @@ A checkpoint held only the processes that waited for the rank.
 
 - The images and pipes are of one instant. A process withdraws its image before it goes on, the rank sees the same images twice, and it looks again after its own capture.
 - The rank learns nothing from them but through files, which has receipts. It may only write to their pipes.
-- Going back is then like a pause, unless a deed has been noticed. Stdout is compared, and so is a write at the process's own offset. Every other change, and a signal, raises a fence first.
+- Going back is then like a pause, unless a deed has been noticed. Stdout is compared, and so is a filter's write at its own offset. Every other change, and a signal, raises a fence first.
 - A filter does not see the end of its input when the rank dies, so `wc` prints no total.
 - After a capture they change nothing until an archive's cut has passed, so a resume takes back exactly what their images lack. A rank that captures late keeps the earlier cut until then. If a companion has looked at a file meanwhile, the resume has a doubt.
 
 The restored processes are all children of one keeper. The board tells each which were its own, and how they end.
+
+## What went wrong
+
+An independent test had a monitor write an order to a file, which the program obeyed and emptied. The restored monitor found the file as long as at the checkpoint, and wrote the order again. Now only a process that reads a pipe is spared the fence, and a file that has changed but not grown halts the restore.
+The same test found that a restored process lost its `taskset`. Reading showed that another rank's `kill -0` would take a companion to have ended, so that now counts as a fence.
 
 ## Cost
 

@@ -116,3 +116,43 @@ fn a_filter_shows_the_last_words_of_a_rank_that_aborts() {
         assert!(job.finish_with(1).stdout.contains("its last words"), "{script}");
     }
 }
+
+#[test]
+fn a_restored_process_does_not_write_again_what_has_been_taken_from_its_file() {
+    let order = "(until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo dump; until [ -s count ]; do sleep 0.1; done)";
+    for (through, words) in
+        [("", "since the last checkpoint"), ("| cat", "has been changed since the checkpoint")]
+    {
+        let mut job = behind(&format!(r#"{order} {through} >orders & "$@""#), "--checkpoint-every 1h");
+        job.tell("go").wait_for_growth_from("orders", 0);
+        std::fs::write(job.path("orders"), "").unwrap();
+        job.kill_rank(0).tell("stop");
+        assert_eq!(job.assert_halts(&[words]).read("orders"), "");
+    }
+}
+
+#[test]
+fn a_restored_process_has_no_more_cores_than_it_had() {
+    let watcher = "sh -c 'until [ -s count ]; do sleep 0.1; done; nproc'";
+    let core = "$(taskset -pc $$ | grep -o '[0-9]*$')";
+    assert_survive_failures(&[&format!(r#"taskset -c {core} {watcher} & "$@"; wait"#)]);
+}
+
+#[test]
+fn a_failure_halts_the_job_if_another_ranks_script_watches_a_companion_by_its_id() {
+    let script = r#"if [ $PMI_RANK = 0 ]; then sleep 1h & echo $! >id; "$@"; kill $!; exit; fi
+        (until [ -e go ]; do sleep 0.1; done; while kill -0 $(<id); do : >>watching; sleep 0.1; done) & "$@""#;
+    let mut job = Job::init(
+        "-n 2 --machines 1 --checkpoint-every 1h",
+        &Program::new("counting.c", "").through("starting.sh"),
+    );
+    std::fs::write(job.path("script"), script).unwrap();
+    job.start_nodes(1)
+        .attach()
+        .wait_for_checkpoints(1)
+        .tell("go")
+        .wait_for_file("watching")
+        .kill_rank(0)
+        .tell("stop");
+    job.assert_halts(&["cannot be repeated"]);
+}

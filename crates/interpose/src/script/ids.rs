@@ -116,6 +116,9 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
     };
     let is_gone =
         result.map_or_else(|| rustix::fs::stat(format!("/proc/{pid}")).is_err(), |it| it == failure(ESRCH));
+    if !is_gone && result.is_some() {
+        super::companions::note_watcher(board, pid);
+    }
     // The script may be in its last lines, which would run again. A successor notes the id before it looks for this.
     if is_gone && board.has_finalized() && !is_noted(board, pid) {
         let (mark, _lifted) = (missed(&name(pid)), crate::lift_limits());

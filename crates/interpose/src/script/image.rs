@@ -5,6 +5,7 @@ use crate::syscall::raw;
 use regrow_shm::fd;
 use regrow_snapshot::{Captured, Options, Staging};
 use rustix::fs::MemfdFlags;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 /// How the name of a file begins that holds the reason why there is no image.
@@ -30,6 +31,7 @@ pub fn take(kind: &str, suffix: &str, pipes: &[RawFd]) -> Taken {
         leaves_out_children: true,
         ..Options::default()
     };
+    let cpus = sched_getaffinity(None);
     let pid = crate::identity::script::shown_pid();
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
         Ok(Captured::Original { len, .. }) => {
@@ -41,10 +43,22 @@ pub fn take(kind: &str, suffix: &str, pipes: &[RawFd]) -> Taken {
             std::mem::forget(file);
             crate::files::forget_host();
             crate::identity::script::keep_pid(pid);
+            cpus.iter().for_each(keep_cpus);
             super::members::watch();
             Taken::Restored
         }
     }
+}
+
+/// A restored process has the rank's. It keeps no more than it had, and those very ones where it can.
+fn keep_cpus(before: &CpuSet) {
+    let Ok(mut present) = sched_getaffinity(None) else { return };
+    for cpu in (0..CpuSet::MAX_CPU).filter(|&cpu| !before.is_set(cpu)) {
+        if present.count() > before.count() {
+            present.unset(cpu);
+        }
+    }
+    let _ = sched_setaffinity(None, &present);
 }
 
 pub fn refusal(suffix: &str, reason: &str) -> Option<OwnedFd> {

@@ -15,6 +15,7 @@ pub(super) struct Part {
     opened_epoch: u32,
     is_capture_late: u32,
     has_looked_late: u32,
+    is_watched: u32,
     keeper: u32,
     count: u32,
     members: [[u32; WORDS]; MOST_MEMBERS],
@@ -125,6 +126,20 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_late_look(&self) {
         self.set_word(within!(has_looked_late), 1);
+    }
+
+    /// Whether a process of another rank has used a companion's id.
+    pub fn is_companion_watched(&self) -> bool {
+        self.word(within!(is_watched)) != 0
+    }
+
+    pub fn note_companion_watched(&self) {
+        self.set_word(within!(is_watched), 1);
+    }
+
+    /// Like [`Board::hand_in_passing_fence`], without the wait, for a process that could outlive this board's daemon.
+    pub fn ask_for_passing_fence(&self) {
+        self.set_word(offset_of!(Layout, has_passing_fence) as u64, 1);
     }
 
     /// The parent of the restored companions, as far as the kernel knows.

@@ -5,7 +5,7 @@
 //! | reading | a process that had been paused would read the later state too |
 //! | using a pipe | all its users go back to the same instant, and the rank only writes |
 //! | printing | the console takes each line once, and the job halts if stdout differs |
-//! | writing at the end of a file that it had open, at its own offset | the second run is compared with what the file has there |
+//! | a filter's write at the end of a file that it had open, at its own offset | the second run is compared with what the file has there, and a file that was emptied halts the job |
 //!
 //! Any other raises [`Fence::Companion`], which the next checkpoint ends.
 
@@ -18,8 +18,10 @@ use crate::script::{await_lease_of_script, board, family, halt, may_change, name
 use crate::syscall::{Syscall, borrow};
 use crate::threads::real_pid;
 use libc::*;
+use regrow_shm::{Board, fd};
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
+use std::os::fd::BorrowedFd;
 
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
@@ -49,7 +51,7 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
         stand_still_if_rank_has_failed();
     }
     match extends_or_repeats(call) {
-        Some(true) => {}
+        Some(true) if path_of(0).starts_with(b"pipe:") => {}
         Some(false) if board().keeper().is_some() => halt(&format!(
             "`{}`, which runs beside it, has been restored and would write other bytes to {} than it had. Let the \
              program write that file",
@@ -70,6 +72,26 @@ pub(super) fn before_signal(signal: i32) {
             raise("been sent a signal");
         }
     }
+}
+
+/// A process that has the board `own` has used this id. If that is a companion's of another rank, it would take a failure
+/// for that one's end, so no checkpoint of that rank may be restored while it has any.
+pub fn note_watcher(own: &Board<BorrowedFd>, pid: u32) -> Option<()> {
+    let (link, _lifted) = (format!("fd/{}", fd::BOARD), crate::lift_limits());
+    family::link(pid, &link).starts_with(b"/memfd:regrow-board").then_some(())?;
+    let theirs = Board(
+        rustix::fs::open(format!("/proc/{pid}/{link}"), OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
+            .ok()?,
+    );
+    let is_other = theirs.job_id() == own.job_id() && theirs.rank() != own.rank() && !theirs.has_rank_left();
+    let mut line = std::iter::successors(Some(theirs.rank_process()?), |&pid| family::parent(pid));
+    (is_other && !theirs.is_companion_watched() && !line.any(|it| it == pid)).then_some(())?;
+    theirs.note_companion_watched();
+    if theirs.companions_epoch() != 0 {
+        theirs.set_fence(Fence::Companion as usize, true);
+        theirs.ask_for_passing_fence();
+    }
+    Some(())
 }
 
 /// `what` continues "it had". Once the rank has left, the fence of the last lines does this.

@@ -13,7 +13,7 @@ use crate::script::sharing::{are_distinct, describe, descriptors, flags_and_offs
 use crate::script::{board, family, joining, members, nameless};
 use crate::threads::real_pid;
 use regrow_shm::{Life, MOST_MEMBERS, Member, clock, fd};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use std::os::fd::{OwnedFd, RawFd};
 use std::time::Duration;
@@ -71,6 +71,11 @@ impl Holders {
 
 fn inode_of_image(pid: u32) -> Option<u64> {
     rustix::fs::stat(format!("/proc/{pid}/fd/{}", fd::IMAGE)).ok().map(|it| it.st_ino)
+}
+
+pub(super) fn stamp_at(link: &str) -> Option<(u64, i64, u32)> {
+    let status = rustix::fs::statx(CWD, link, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS).ok()?;
+    Some((status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
 }
 
 fn open_pipe((pid, fd): Where) -> rustix::io::Result<OwnedFd> {
@@ -227,6 +232,9 @@ impl Session<'_> {
         {
             return Err(lasting(child, "is a child of the program"));
         }
+        if let Some(&pid) = pids.first().filter(|_| board().is_companion_watched()) {
+            return Err(lasting(pid, "may be watched by another rank"));
+        }
         let members = describe_members(&pids, &[&[rank], &ancestors[..]].concat())?;
         if self.outside.script.hindrance().is_some() {
             return Err(Obstacle::Lasting("its script does not simply wait".into()));
@@ -303,7 +311,9 @@ impl Session<'_> {
             if is_generated || files.iter().any(|it| it.1.companions.contains(&(place, fd))) {
                 continue;
             }
-            let mut holders = Holders { flags, ..Holders::default() };
+            let is_written = flags as i32 & libc::O_ACCMODE != 0 && flags as i32 & libc::O_APPEND == 0;
+            let stamp = stamp_at(&link).filter(|_| is_written);
+            let mut holders = Holders { flags, stamp, ..Holders::default() };
             let is_like =
                 |it: &&(Holder, Where)| path_at(it.1) == path && describe(it.1) == Some((flags, offset));
             for &(other, there) in held.iter().filter(is_like) {

@@ -17,7 +17,7 @@ mod collecting;
 mod resting;
 mod reviving;
 
-pub use changes::before_call;
+pub use changes::{before_call, note_watcher};
 pub use resting::{rest_in, suspend, wait_for_child};
 
 use super::board;
@@ -61,6 +61,8 @@ struct Pipe {
 #[derive(Default)]
 struct Holders {
     flags: u32,
+    /// The length and the time of change of a file that is written at its offset.
+    stamp: Option<(u64, i64, u32)>,
     companions: Vec<(usize, RawFd)>,
     ancestors: Vec<(usize, RawFd)>,
     rank: Vec<RawFd>,

@@ -1,5 +1,6 @@
 //! A restored rank makes its companions' pipes again, opens their files, and hands those to the keeper, `regrow __keep`.
 
+use super::collecting::stamp_at;
 use super::{Holders, Kept};
 use crate::Session;
 use crate::fence;
@@ -80,8 +81,16 @@ impl Session<'_> {
     /// One for each of [`Kept::holders`].
     fn open_for_companions(&mut self, kept: &Kept) -> Result<Vec<OwnedFd>, String> {
         let mut opened = Vec::new();
-        for (found, _) in &kept.files {
-            let file = self.open_for_script(found.clone());
+        for (found, holders) in &kept.files {
+            let file = self.open_for_script(found.clone()).and_then(|file| {
+                // What was written may have been read and taken out again.
+                let stamps = holders.stamp.zip(stamp_at(&format!("/proc/self/fd/{}", file.as_raw_fd())));
+                let is_emptied = stamps.is_some_and(|(then, now)| now != then && now.0 <= then.0);
+                match is_emptied && !self.outside.files.comes_from_archive() {
+                    true => Err("it has been changed since the checkpoint, and has not grown".into()),
+                    false => Ok(file),
+                }
+            });
             opened
                 .push(file.map_err(|why| format!("{} cannot be opened again: {why}", show(&found.at.path)))?);
         }
