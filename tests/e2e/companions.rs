@@ -1,6 +1,6 @@
 //! What a wrapper runs beside the rank, such as a filter or a monitor, comes back with the rank's checkpoint.
 
-use regrow_tests::{Job, Outcome, Program};
+use regrow_tests::{Job, Outcome, Program, staged_build};
 use std::process::{Command, Stdio};
 
 const OFTEN: &str = "--checkpoint-every 300ms";
@@ -155,4 +155,27 @@ fn a_failure_halts_the_job_if_another_ranks_script_watches_a_companion_by_its_id
         .kill_rank(0)
         .tell("stop");
     job.assert_halts(&["cannot be repeated"]);
+}
+
+#[test]
+fn a_resume_keeps_what_a_monitor_wrote_between_the_cut_and_a_late_capture() {
+    let monitor = "for ((it = 1; it < 9999; it++)); do echo $it; sleep 0.05; [ -e stop ] && break; done";
+    let mut job = behind(&format!(r#"{monitor} >>log & "$@""#), "--checkpoint-every 1h");
+    job.tell("away").wait_for_warning("it is away");
+    let mut archive = Command::new(staged_build().join("bin/regrow"));
+    let mut archive = archive
+        .args(["archive", "job"])
+        .current_dir(job.path(""))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    (0..40).for_each(|_| _ = job.wait_for_growth("log"));
+    std::fs::remove_file(job.path("away")).unwrap();
+    assert!(archive.wait().unwrap().success());
+    job.wait_for_growth("log").crash();
+    job.resume("").wait_for_recovery();
+    job.wait_for_growth("log");
+    let log = job.stop_with_doubt("was captured after the other ranks had gone on").read("log");
+    assert!(log.lines().zip(1..).all(|(line, number)| line == number.to_string()), "{log}");
 }

@@ -78,7 +78,7 @@ impl EventLoop {
         self.state
             .rank_processes
             .values()
-            .for_each(|rank_process| rank_process.board.set_cut(self.view.roster.archives.cut));
+            .for_each(|rank_process| rank_process.pass_cut(self.view.roster.archives.cut));
         let ranks_here = own_disks::ranks_here(self.state.me, &self.view.roster);
         self.state.rank_processes.values().for_each(|it| own_disks::note_ranks_here(&it.board, ranks_here));
         self.state.cores = Cores::of(self.state.me, &self.view.roster);

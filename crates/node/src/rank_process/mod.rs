@@ -429,10 +429,7 @@ impl RankProcess {
     /// Once the process has gone, whatever outlives it has either been dismissed or must change nothing more.
     pub fn lend_lease(&self, until: Duration, cut: u64) {
         if self.is_running() {
-            // A late capture holds what companions have written until then, so no resume may take that back.
-            if !self.board.is_capture_late() {
-                self.board.set_cut(cut);
-            }
+            self.pass_cut(cut);
             self.board.set_lease(until);
         }
     }

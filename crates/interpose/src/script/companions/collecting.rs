@@ -296,7 +296,10 @@ impl Session<'_> {
         for &(holder, at @ (pid, fd)) in held {
             let Holder::Companion(place, _) = holder else { break };
             let (path, link) = (path_at(at), format!("/proc/{pid}/fd/{fd}"));
-            if !locks_shown_by(pid, fd).is_empty() {
+            // It has yet to close the descriptor by which it made its image.
+            if path.strip_prefix(b"/memfd:").is_some_and(|it| it.starts_with(RESTING.as_bytes())) {
+                return Err(unsettled());
+            } else if !locks_shown_by(pid, fd).is_empty() {
                 return Err(lasting(pid, "has a lock"));
             }
             let Some((flags, offset)) = describe(at) else {
