@@ -27,7 +27,7 @@ const WATCHERS: [&str; 5] = [
 ];
 
 fn behind(script: &str, options: &str) -> Job {
-    let program = Program::new("counting.c", "").through("starting.sh");
+    let program = Program::new("numbered_lines.c", "").through("starting.sh");
     let mut job = Job::init(&format!("-n 1 --machines 3 -k 2 {options}"), &program);
     std::fs::write(job.path("script"), script).unwrap();
     job.start_nodes(3).attach().wait_for_checkpoints(1);
@@ -144,7 +144,7 @@ fn a_failure_halts_the_job_if_another_ranks_script_watches_a_companion_by_its_id
         (until [ -e go ]; do sleep 0.1; done; while kill -0 $(<id); do : >>watching; sleep 0.1; done) & "$@""#;
     let mut job = Job::init(
         "-n 2 --machines 1 --checkpoint-every 1h",
-        &Program::new("counting.c", "").through("starting.sh"),
+        &Program::new("numbered_lines.c", "").through("starting.sh"),
     );
     std::fs::write(job.path("script"), script).unwrap();
     job.start_nodes(1)
@@ -173,7 +173,7 @@ fn a_resume_keeps_what_a_monitor_wrote_between_the_cut_and_a_late_capture() {
     (0..40).for_each(|_| _ = job.wait_for_growth("log"));
     std::fs::remove_file(job.path("away")).unwrap();
     assert!(archive.wait().unwrap().success());
-    job.wait_for_growth("log").crash();
+    job.wait_for_growth("log").cut_all_power();
     job.resume("").wait_for_recovery();
     job.wait_for_growth("log");
     let log = job.stop_with_doubt("was captured after the other ranks had gone on").read("log");

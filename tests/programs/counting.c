@@ -1,24 +1,12 @@
-/* Rank 0 prints `line 1`, `line 2` and so on until there is a file `stop`, and then writes how many to `count`. */
+/* Counts for ever, on stdout and in the file `log`. It reads nothing and sends nothing, so it never needs a new receipt. */
 #include "testing.h"
-
-static int is_there(const char *name) {
-    long number = SYS_access;
-    __asm__ volatile(UNSEEN : "+a"(number) : "D"(name), "S"(F_OK) : "rcx", "r11", "memory");
-    return number == 0;
-}
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
-    long count = 0;
-    while (!is_told("stop")) {
-        if (rank == 0) printf("line %ld\n", ++count), fflush(stdout);
-        REQUIRE(!is_told("abort"), "its last words");
-        usleep(2000);
-        /* Nothing records this look, so the rank cannot be captured meanwhile. */
-        for (int turn = 0; is_there("away"); turn++, usleep(2000))
-            if (turn == 0) fputs("it is away\n", stderr);
+    FILE *log = fopen("log", "w");
+    for (long step = 0;; step++) {
+        for (volatile int work = 0; work < 2000000; work++) {}
+        fprintf(log, "%ld\n", step), fflush(log);
+        printf("%ld\n", step), fflush(stdout);
     }
-    FILE *file = rank == 0 ? fopen("count", "w") : NULL;
-    if (file) fprintf(file, "%ld", count), fclose(file);
-    MPI_Finalize();
 }
