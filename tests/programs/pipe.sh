@@ -1,3 +1,3 @@
 #!/bin/sh
-# Puts a pipe of its own on the stdout of the program.
-"$@" | cat
+# Pipes the program's output to a filter that cannot be captured, since it has a file that has no name.
+"$@" | { exec 3>gone.$$; rm gone.$$; exec cat; }
