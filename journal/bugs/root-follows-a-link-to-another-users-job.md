@@ -10,7 +10,7 @@ Root acts as a job's owner, but keeps its right to read. Only the directory's ow
 
 ## Fix
 
-The description and the key must belong to the user too, which is asked of the open file.
+The key must belong to the user too, which is asked of the open file.
 
 ## Test
 

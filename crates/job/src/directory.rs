@@ -108,7 +108,7 @@ impl JobDir {
         let leg = legs::latest(&checked.path()).map_err(Error::io("read", &path))?;
         let (file, checked_leg) =
             (legs::path(&path, leg).join(DESCRIPTION), legs::path(&checked.path(), leg));
-        let json = match ownership::read_own(&checked_leg.join(DESCRIPTION)) {
+        let json = match regrow_nfs::read(checked_leg.join(DESCRIPTION)) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Err(Error::NotAJob(path));
             }

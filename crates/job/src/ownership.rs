@@ -53,7 +53,7 @@ impl Checked {
     }
 }
 
-/// Reads a file that says which job this is. Root may read any, so a link must not lead it to another user's.
+/// Reads a job's key. Root may read any, so a link must not lead it to another user's.
 pub(crate) fn read_own(path: &Path) -> std::io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (regrow_nfs::open(path)?, Vec::new());
     if file.metadata()?.uid() != user() {
