@@ -32,4 +32,21 @@ The builds ran by turns on 32 cores (AMD EPYC), with `bench/same-cores build ROW
 | `losses` | Open MPI's | 1.79, 1.33, 1.43 | 1.48, 1.33, 1.38 |
 
 Only `testall` is clearly slower, by what holding sends for polls had cost already. The host was busy in the first turn: the later build's cores waited 15 s for it.
-Encrypting checkpoints and long messages was not timed, nor were the later fixes to files and undo records.
+Encrypting long messages was not timed, nor were the later fixes to files and undo records.
+
+## Recoveries in place of halts
+
+These have every fix up to 8efdabed, among them the recorded cycle counter, the order of threads and a capture's own copying. None was timed by itself. The builds ran by turns on 32 cores (AMD EPYC).
+
+| | 917f4ba3 | 8efdabed |
+|---|--:|--:|
+| `bench/same-cores build named --seconds 3 --turns 1`, over Open MPI's time | 1.08, 0.99, 1.01 | 1.13, 1.08, 1.03 |
+| `LENGTH=18 bench/checkpoints build /tmp model`: ms of the first pause | 1,770, 209, 254 | 247, 208, 187 |
+| of the second | 126, 106, 118 | 155, 96, 101 |
+| ms lost at the second checkpoint, which is now encrypted | unknown, 1,043, 856 | 2,118, 1,652, 939 |
+| `bench/readings build --turns 1`, in ns: `gettimeofday` from Fortran | 233, 231, 230 | 236, 236, 235 |
+| `MPI_Wtime` in an OpenMP region | 204, 207, 207 | 452, 414, 219 |
+| Python's `time.time` | 358, 367, 362 | 732, 382, 366 |
+
+The later build was slower on `named` in each turn, by 2% to 9%, and lost more at a checkpoint. The first run of the earlier build had so slow a start that its loss came out negative.
+The turns for commands' appends and shared offsets, and the records for running a command again, were not timed.
