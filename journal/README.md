@@ -49,7 +49,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
 | [Clocks that tick](ticking-clocks.md) | each call site was shown its own time once in a tick; that has been removed, as have readings that travel |
 | [The cycle counter](cycle-counter.md) | `rdtsc` is rewritten, and not trapped, and shows the job's time |
-| [The order of threads](order-of-threads.md) | notes say who printed, entered a section or took work next, and what second threads were told |
+| [The order of threads](order-of-threads.md) | notes say who printed, entered a section or took work next, and hold second threads' random numbers |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
 | [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |

@@ -24,6 +24,9 @@ So an object that contains one of five such runtimes is left alone. A program's 
 At first only an instruction with no room for a jump was left alone. A program that compared its count with a rewritten one's then got a wrong interval. Now its whole object is left alone, and all libraries too if that is the program.
 All 402 readings in the library of GROMACS 2026.3 are rewritten. No simulation of it has been run under faults since.
 
+An independent test found three more faults. A function's cold part jumped back among the displaced bytes, and crashed, so all of an object's code is now searched for such jumps.
+Two readings within a microsecond were equal, and a program divided by their difference, so each thread's count now always grows. And the C library reads the counter in an adaptive mutex, so it is left alone.
+
 ## What the counter shows
 
 It shows the job's time, scaled by a rate that is measured once, over 0.3 ms. So it needs no new receipt, and a calibration stays true after a move.

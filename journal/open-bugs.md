@@ -19,6 +19,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - An unwatched program in a short outage.
 - An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
+- Threads that print the main thread's timings to a file within a region.
 - A passing fault under Intel's Fortran runtime, or a static libgfortran.
 - A machine that loses packets, and an edit to the job's own bytes.
 - Metrics that anyone can read.

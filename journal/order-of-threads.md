@@ -11,14 +11,21 @@ and [timers in a dynamic loop were wrong](bugs/openmp-timers-read-zero-after-a-r
 Threads make *notes* beside the rank's numbered calls (`interpose/src/threads/notes.rs`). The rank's next call turns them into receipts that belong to no call, and a successor reads them all at its start.
 
 - **Who came next** to a stream or unit that is a file, to a critical section, and to OpenMP's dynamic loops, sections and `single`. In replay a thread waits until it is next.
-- **What a second thread was told:** its random numbers, and its readings of elapsed time in a parallel region.
+- **A second thread's random numbers.**
 
 ## Why it gives no wrong answer
 
 The order only delays threads. The runtime still hands out the blocks, and the library still takes its own lock, so any replay is a run that could have happened. If the order is missing or given up, the digests judge as before.
 
-Any random number will do for any draw. A reading is true only for the same work, so readings are not kept in a program that makes tasks, nor while the order of loops is not kept.
-A program may still share out work by its own atomics. A thread that then has readings left at the end of a region, and has timed over 0.5 ms, leaves a doubt.
+Any random number will do for any draw.
+
+## Readings, which were undone
+
+Second threads' readings in a region were noted too, in dead8d9e. An independent test found two wrong answers with code 0. A thread that polled once more than its predecessor, or came to the end of the bound on notes,
+got an old reading and then the present one. So a limit of 1 s ran out, and a block of 10 µs read 3.2 s. Threads that timed work from their own queue also left a needless doubt.
+Those threads are shown the present again. To let their clocks run on from the last noted reading was not tried.
+
+The same test found that `hook == printf` had become false, since words of the table that give a function's address were changed too. Only those for calls are now.
 
 ## Options
 
@@ -41,7 +48,7 @@ The wrapper first wiped 1 KiB below it, and a painted stack showed words at 1.1 
 
 ## Bounds
 
-A program may enter a section millions of times a second. So each order gets 200,000 uses after each checkpoint and 50,000 more in each second, and is then dropped until the next checkpoint. The same goes for all values together.
+A program may enter a section millions of times a second. So each order gets 200,000 uses after each checkpoint and 50,000 more in each second, and is then dropped until the next checkpoint. The same goes for all random numbers together, by their words.
 
 If tasks bring other threads to a section in replay, the next one never comes. Replay drops the order once that thread is 5 s later than four times its first pause, or 30 s if the process computes. Waits for other ranks do not count.
 
@@ -61,4 +68,5 @@ The second is beyond the bound after 20 steps, and then pays only for the wrappe
 - A single `reduction` of reals, which GCC compiles to a compare-and-swap with no call.
 - Tasks, `omp_set_lock`, mutexes and a program's own atomics.
 - Runtimes that are linked statically or loaded later, Intel Fortran's units, and anything under Python or Julia.
-- A second thread's processor time, and its readings outside OpenMP. A watchdog reads as often as timing says, and is better shown the present.
+- A second thread's clocks.
+- The main thread's readings in a region in which other threads write a file. It halts if they are printed, probably because turns do not count readings there.

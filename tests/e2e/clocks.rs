@@ -51,6 +51,18 @@ fn a_program_sees_one_cycle_counter_though_some_readings_cannot_be_recorded() {
 }
 
 #[test]
+fn another_function_may_jump_to_just_after_a_reading_of_the_cycle_counter() {
+    Job::run("-n 1", &Program::new("cold_cycles.c", "")).finish().assert_passed();
+}
+
+#[test]
+fn the_cycle_counter_always_grows_and_functions_and_adaptive_mutexes_are_as_ever() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("unchanged_code.c", ""));
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn what_cxx_draws_from_its_random_device_is_replayed() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("random_device.cpp", ""));
     job.wait_for_line("drew").kill_rank(0).wait_for_recovery();

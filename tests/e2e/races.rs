@@ -1,4 +1,4 @@
-//! Replay follows the order in which threads have printed, entered critical sections and taken work, and repeats what they were told.
+//! Replay follows the order in which threads have printed, entered critical sections and taken work, and repeats their random numbers.
 
 use regrow_tests::{Job, Outcome, Program};
 
@@ -78,8 +78,11 @@ fn a_loop_with_too_many_blocks_to_record_survives_a_failure() {
 }
 
 #[test]
-fn a_thread_that_times_less_work_in_replay_leaves_a_doubt() {
-    killed_once("own_shares").stop_with_doubt("has shared out the work of a parallel region otherwise");
+#[should_panic(expected = "has ended outside its loop")]
+fn known_issue_the_readings_of_every_thread_of_a_loop_are_replayed() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("races.c", "all_timers"));
+    job.wait_for_line("step 10 ").kill_rank(0);
+    job.stop_or_report();
 }
 
 #[test]

@@ -63,22 +63,28 @@ static void sums(void) {
     digest = mix(mix(digest, bits_of(first)), bits_of(second));
 }
 
-/* Blocks of unequal lengths must each be shown their own, on any thread, and lie between the readings around the loop. */
-static void timers(void) {
+/* Blocks of unequal lengths must each be shown their own, on any thread. Those of the first `threads` are sent, and must lie
+ * between the readings around the loop. */
+static void time_blocks(int threads) {
     double before = MPI_Wtime(), began[BLOCKS], ended[BLOCKS];
 #pragma omp parallel for schedule(dynamic)
     for (int block = 0; block < BLOCKS; block++) {
         dawdle();
         began[block] = omp_get_wtime(), usleep(block % 3 * 500), ended[block] = omp_get_wtime();
         REQUIRE(ended[block] - began[block] > block % 3 * 490e-6 - 1e-6, "block %d has another's timing", block);
-        ended[block] = MPI_Wtime();
+        if (omp_get_thread_num() >= threads) began[block] = ended[block] = 0;
+        else ended[block] = MPI_Wtime();
     }
     double after = MPI_Wtime();
     for (int block = 0; block < BLOCKS; block++) {
-        REQUIRE(before <= ended[block] && ended[block] <= after, "block %d has ended outside its loop", block);
+        REQUIRE(!ended[block] || (before <= ended[block] && ended[block] <= after), "block %d has ended outside its loop", block);
         digest = mix(mix(digest, bits_of(began[block])), bits_of(ended[block]));
     }
 }
+
+static void timers(void) { time_blocks(1); }
+
+static void all_timers(void) { time_blocks(THREADS); }
 
 /* Other threads come to the section in replay, and nothing depends on that. */
 static void strangers(void) {
@@ -86,15 +92,6 @@ static void strangers(void) {
     if (omp_get_thread_num() == 1 + (real_pid() == getpid()))
 #pragma omp critical
         digest++;
-}
-
-/* A thread has less to time in replay. */
-static void own_shares(void) {
-#pragma omp parallel
-    for (int block = real_pid() == getpid() ? 4 : 2; block > 0 && omp_get_thread_num() == 1; block--) {
-        omp_get_wtime();
-        for (volatile long count = 0; count < 10000000; count++) {}
-    }
 }
 
 static void millions(void) {
@@ -135,7 +132,7 @@ int main(int argc, char **argv) {
     omp_set_num_threads(THREADS);
     for (; step % 5 || !is_told("stop"); step++) {
 #define CASE(race) if (!strcmp(argv[1], #race)) race();
-        CASE(pthreads) CASE(random_numbers) CASE(loop) CASE(sums) CASE(timers) CASE(strangers) CASE(own_shares) CASE(millions)
+        CASE(pthreads) CASE(random_numbers) CASE(loop) CASE(sums) CASE(timers) CASE(strangers) CASE(all_timers) CASE(millions)
         CASE(cancelled) CASE(leavings)
         digest = pass_round(digest);
         if (rank == 0) printf("step %ld %" PRIx64 "\n", step, digest), fflush(stdout);

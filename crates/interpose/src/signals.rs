@@ -26,7 +26,6 @@ use libc::*;
 use regrow_shm::Board;
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
-use std::cell::Cell;
 use std::ffi::CStr;
 use std::io::Write;
 use std::os::fd::BorrowedFd;
@@ -60,13 +59,6 @@ pub static BEFORE_INTERRUPT: AtomicUsize = AtomicUsize::new(SIG_ERR);
 static BACKTRACE: AtomicUsize = AtomicUsize::new(SIG_ERR);
 /// Whether this process has made a `signalfd`.
 static HAS_SIGNALFD: AtomicBool = AtomicBool::new(false);
-
-thread_local!(static IS_IN_HANDLER: Cell<bool> = const { Cell::new(false) });
-
-/// It stays true if a handler leaves by `longjmp`.
-pub fn is_in_handler() -> bool {
-    IS_IN_HANDLER.get()
-}
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
@@ -169,7 +161,6 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     if is_held {
         last_words::hold();
     }
-    let was_in_handler = IS_IN_HANDLER.replace(true);
     // Any other handler is the program's own code again, and may never come back to a lookup that it has interrupted.
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     threads::lookups::with(is_backtrace(signal, handler), || unsafe {
@@ -177,7 +168,6 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
             std::mem::transmute::<usize, Handler>(handler)(signal, info, context)
         })
     });
-    IS_IN_HANDLER.set(was_in_handler);
     if is_held {
         let is_dying = is_about_to_die_of(signal);
         if signal != SIGTERM && !is_dying {

@@ -49,6 +49,8 @@ pub fn divert_counters() {
     let left_alone = find_object(|path, base, segments| {
         let library = Library::of(base, segments)?;
         (!library.text.contains(&own) && !crate::gate::is_systems(library.text.start)).then_some(())?;
+        // The C library reads the counter only as it spins on a mutex.
+        (!path.ends_with(b"/libc.so.6")).then_some(())?;
         // The program itself comes first, and has no path.
         (divert(&library, segments).is_none() && path.is_empty()).then_some(())
     });
@@ -110,12 +112,24 @@ fn divert(library: &Library, segments: &[Elf64_Phdr]) -> Option<()> {
         counters.extend(sites::find_counters(library.code(function.clone()), function.start)?);
     }
     let Some(first) = counters.first() else { return Some(()) };
-    (!is_scheduler(library, segments)).then_some(())?;
+    (!is_scheduler(library, segments) && !is_entered(library, &counters)).then_some(())?;
     let origin = map_near(first.displaced.start, counters.len() * super::STUB_LEN).ok()?;
     let mut stubs = Assembler { bytes: Vec::new(), origin };
     let jumps = counters.iter().map(|it| Some((it.displaced.clone(), stubs.counter_stub(it, library)?)));
     let jumps = jumps.collect::<Option<_>>()?;
     stubs.install().and_then(|()| redirect(jumps)).ok()
+}
+
+/// Whether anything that may be a long jump leads among displaced instructions, as one from a function's cold part can.
+fn is_entered(library: &Library, counters: &[Counter]) -> bool {
+    library.code(library.text.clone()).windows(6).zip(library.text.start + 6..).any(
+        |(bytes, next): (_, usize)| {
+            let &([_, 0xe9, a, b, c, d] | [0x0f, 0x80..=0x8f, a, b, c, d]) = bytes else { return false };
+            let target = next.wrapping_add_signed(i32::from_le_bytes([a, b, c, d]) as isize);
+            let before = &counters[..counters.partition_point(|it| it.displaced.start < target)];
+            before.last().is_some_and(|it| target < it.displaced.end)
+        },
+    )
 }
 
 fn is_scheduler(library: &Library, segments: &[Elf64_Phdr]) -> bool {

@@ -82,8 +82,8 @@ pub fn wrap_imports() {
 fn find_imports(base: usize, segments: &[Elf64_Phdr]) -> Option<Vec<Import>> {
     /// The tags of each table of relocations, and of its length.
     const TABLES: [(usize, usize); 2] = [(7, 8), (23, 2)];
-    /// `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
-    const KINDS: [u32; 2] = [6, 7];
+    /// Such a word is only called through. The program may compare any other with the function's address.
+    const JUMP_SLOT: u32 = 7;
     const WEAK: u8 = 2;
     let entries = dynamic_entries(base, segments)?;
     let value = |tag| entries.iter().find(|it| it[0] == tag).map(|it| it[1]);
@@ -102,7 +102,7 @@ fn find_imports(base: usize, segments: &[Elf64_Phdr]) -> Option<Vec<Import>> {
             ))
         });
         let imports =
-            tables.flatten().filter(|it| KINDS.contains(&(it[1] as u32))).filter_map(|&[offset, info, _]| {
+            tables.flatten().filter(|it| it[1] as u32 == JUMP_SLOT).filter_map(|&[offset, info, _]| {
                 let symbol = Some(&*(symbols as *const Elf64_Sym).add(info >> 32));
                 let symbol = symbol.filter(|it| it.st_shndx == 0 && it.st_info >> 4 != WEAK)?;
                 let (name, word) = (CStr::from_ptr((strings + symbol.st_name as usize) as _), base + offset);

@@ -68,9 +68,14 @@ pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Counter>> {
     if all.iter().any(Instruction::is_invalid) {
         return Some(counters);
     }
-    // A table of jumps may lead to the counter's instruction, but hardly between that and the first use of its result.
-    let most_before =
-        if all.iter().any(|it| it.flow_control() == FlowControl::IndirectBranch) { 0 } else { 2 };
+    // A table of jumps may lead to the counter's instruction, but hardly between that and where its two halves are joined.
+    let has_table = all.iter().any(|it| it.flow_control() == FlowControl::IndirectBranch);
+    let most_before = if has_table { 0 } else { 2 };
+    let joins_halves_from = |index: usize| {
+        let mut rest =
+            all[index..].iter().take(40).take_while(|it| !matches!(it.code(), Code::Rdtsc | Code::Rdtscp));
+        rest.any(|it| it.code() == Code::Shl_rm64_imm8 && it.immediate8() == 32)
+    };
     let moved = |it: &Instruction| {
         let bytes = it.ip() as usize..it.next_ip() as usize;
         let mut decoder = Decoder::new(64, &code[bytes.start - address..], DecoderOptions::NONE);
@@ -87,6 +92,7 @@ pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Counter>> {
         let free_from = counters.last().map_or(0, |last| last.displaced.end);
         counters.push(function.runs_around(index, most_before).find_map(|run| {
             let displaced = function.room_in(run.clone(), index, free_from, is_straight)?;
+            (!has_table || joins_halves_from(run.end - 1)).then_some(())?;
             Some(Counter { displaced, instructions: all[run].iter().map(moved).collect() })
         })?);
     }

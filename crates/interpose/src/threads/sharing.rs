@@ -2,7 +2,6 @@
 //! [their order](super::order).
 
 use super::order::{self, Shared};
-use super::values;
 
 /// What a function uses.
 #[derive(Clone, Copy)]
@@ -23,9 +22,6 @@ pub enum Role {
     Unlocks(Object),
     /// Its result counts as its second argument.
     Opens(Object),
-    RunsRegion,
-    /// Any thread may run a task, and the runtime decides that out of sight.
-    MakesTask,
 }
 
 /// What has to follow a call.
@@ -34,7 +30,6 @@ pub enum Sequel {
     EndOfUse(Shared),
     /// With the first argument.
     Opened(Object, usize),
-    EndOfRegion,
 }
 
 const WORK: Object = Object::Fixed(Shared::Work);
@@ -71,20 +66,11 @@ pub fn role_of(function: &str) -> Option<Role> {
         "GOMP_atomic_start" => Locks(ATOMIC),
         "GOMP_atomic_end" => Unlocks(ATOMIC),
         "GOMP_single_start" | "GOMP_sections_start" | "GOMP_sections_next" => Uses(WORK),
-        "GOMP_task" | "GOMP_taskloop" | "GOMP_taskloop_ull" => MakesTask,
         _ if function.strip_prefix("GOMP_loop_").is_some_and(is_dynamic_loop) => Uses(WORK),
-        _ if function.starts_with("GOMP_parallel")
-            && !function.ends_with("_start")
-            && !function.ends_with("_end") =>
-        {
-            RunsRegion
-        }
 
         "__kmpc_critical" | "__kmpc_critical_with_hint" => Locks(Section(2)),
         "__kmpc_end_critical" => Unlocks(Section(2)),
         "__kmpc_single" => Uses(WORK),
-        "__kmpc_omp_task" | "__kmpc_omp_task_with_deps" | "__kmpc_taskloop" => MakesTask,
-        "__kmpc_fork_call" => RunsRegion,
         _ if ["__kmpc_dispatch_init_", "__kmpc_dispatch_next_"].iter().any(|it| function.starts_with(it)) => {
             Uses(WORK)
         }
@@ -166,8 +152,6 @@ impl Role {
             Role::Locks(object) => _ = begin_use(object),
             Role::Unlocks(object) => order::end(find(object)?),
             Role::Opens(object) => return Some(Sequel::Opened(object, arguments[0])),
-            Role::RunsRegion => return values::begin_region().then_some(Sequel::EndOfRegion),
-            Role::MakesTask => values::note_free_work(),
         }
         None
     }
@@ -183,7 +167,6 @@ impl Sequel {
                     order::note_opened(shared, !super::is_recorded_thread() || crate::time::is_in_region());
                 }
             }
-            Sequel::EndOfRegion => values::end_region(),
         }
     }
 }

@@ -15,11 +15,6 @@ const MOST_UNCHANGED: u32 = 16;
 /// loses any. That covers what readings and interrupts cost by themselves.
 const SPARE: (i64, i64) = (500_000, 3_000);
 
-/// Whether a thread has done more than take so many readings, in so much processor time.
-pub fn is_more_than_readings_cost(worked: Duration, readings: u64) -> bool {
-    worked.as_nanos() as i64 > SPARE.0 + SPARE.1 * readings as i64
-}
-
 #[derive(Default)]
 pub(super) struct Count {
     /// The latest glance that has an outcome, and whether that says only that nothing was new.

@@ -9,6 +9,7 @@ use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -28,6 +29,11 @@ struct Scale {
 }
 
 static SCALE: OnceLock<Scale> = OnceLock::new();
+
+thread_local! {
+    /// The clock may stand still for a microsecond, but programs divide by the difference between two counts.
+    static LATEST: Cell<u64> = const { Cell::new(0) };
+}
 
 impl Scale {
     fn measure() -> Scale {
@@ -65,7 +71,9 @@ pub fn answer(call: Syscall) -> Option<Returned> {
     let count = SCALE.get().and_then(|scale| {
         let place = Place::new(call.args[1], call.args[2]);
         let read = |it: &mut Session| it.read_clock_from(place, Source::Job, Duration::ZERO, Duration::ZERO);
-        Some(scale.at(if_recorded(read).or_else(|| unrecorded::read(Source::Job))?))
+        let count = scale.at(if_recorded(read).or_else(|| unrecorded::read(Source::Job))?);
+        LATEST.set(count.max(LATEST.get().saturating_add(1)));
+        Some(LATEST.get())
     });
     Some(count.unwrap_or_else(real) as Returned)
 }

@@ -21,7 +21,6 @@ mod unrecorded;
 mod waits;
 
 pub use children::Used;
-pub use count::is_more_than_readings_cost;
 pub use deadlines::wait;
 pub use places::note_thread;
 pub use readings::Clocks;
@@ -62,10 +61,6 @@ pub fn now_for_any_thread() -> Duration {
 /// The kernel's count of processor time.
 pub fn of_process() -> Duration {
     Duration::from_nanos(readings::measure(Source::Process, 0)[0])
-}
-
-pub fn of_thread() -> Duration {
-    Duration::from_nanos(readings::measure(Source::Thread, 0)[0])
 }
 
 impl Session<'_> {

@@ -71,13 +71,7 @@ fn with<T>(source: Source, visit: impl FnOnce(&Seen) -> T) -> T {
 }
 
 pub fn read(source: Source) -> Duration {
-    let (now, running) = (timeline::now_for_any_thread(source), running_time());
-    with(source, |seen| {
-        let repeated = crate::threads::values::repeat_reading((now.as_nanos() as u64) << 1 | source as u64)
-            .filter(|reading| reading & 1 == source as u64)
-            .map(|reading| Duration::from_nanos(reading >> 1));
-        seen.show((repeated.filter(|&time| time >= seen.latest.get()).unwrap_or(now), running))
-    })
+    with(source, |seen| seen.show((timeline::now_for_any_thread(source), running_time())))
 }
 
 /// How long a wait for another thread may last.
