@@ -14,6 +14,8 @@ The clocks leap to the present at a restore. A wait that was made again after th
 A wait for another thread is measured in running time, which leaves the leap out. It counts from the thread's latest reading, and a loop that waits again for the same deadline keeps its end (`interpose/src/time/second_threads.rs`).
 C++ reads the clock to learn whether a wait has run out. After one that was woken in time, that one reading leaves the leap out too.
 
+At first a reading from before the restore counted for any deadline. An independent test gave a thread one that another had made later, and the wait lasted as long as the stop. Now it counts only for a deadline that the leap has passed.
+
 A thread that compares readings by itself still sees the leap, as it would after a pause of its process.
 
 ## Test

@@ -79,6 +79,8 @@ pub fn begin_wait(source: Source, deadline: Duration) -> Duration {
     let now = (timeline::now_for_any_thread(source), running_time());
     with(source, |seen| {
         let (reading, same) = (seen.reading.take(), seen.deadline.get().filter(|it| it.0 == deadline));
+        // Another thread may have made a later deadline since the restore.
+        let reading = reading.filter(|_| deadline < timeline::leapt_to(source));
         let end_by = |(time, running): Pair| running.saturating_add(deadline.saturating_sub(time));
         let end = end_by(same.or(reading).unwrap_or(now)).max(end_by(now));
         seen.deadline.set(Some((deadline, end)));

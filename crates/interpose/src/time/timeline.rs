@@ -13,6 +13,7 @@ const FROZEN: i64 = i64::MIN;
 // All in nanoseconds.
 static CREATED: AtomicU64 = AtomicU64::new(0);
 static OFFSET: AtomicI64 = AtomicI64::new(FROZEN);
+static LEAPT_TO: AtomicI64 = AtomicI64::new(0);
 static OFFSET_BEFORE_FREEZING: AtomicI64 = AtomicI64::new(0);
 /// How far the job's time is ahead of the process's running time, which it follows while the offset is frozen.
 static LEAD_WHILE_FROZEN: AtomicI64 = AtomicI64::new(i64::MIN);
@@ -83,7 +84,13 @@ pub fn thaw(has_moved: bool) {
         let pause = Duration::from_millis(resumed.saturating_sub(archived)).as_nanos() as i64;
         PAUSED.fetch_add(pause.min(offset - not_backwards), SeqCst);
     }
+    LEAPT_TO.store(machine() + offset, SeqCst);
     OFFSET.fetch_max(offset, SeqCst);
+}
+
+/// The time at the latest restore.
+pub fn leapt_to(source: Source) -> Duration {
+    Duration::from_nanos((LEAPT_TO.load(SeqCst) - left_out(source, &PAUSED)).max(0) as u64)
 }
 
 /// How far `clock` is ahead of `base`. A page fault or an interruption between two readings would pass for a
