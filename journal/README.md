@@ -605,6 +605,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`regrow kill` said that no machine answers](bugs/orders-give-up-on-slow-machines.md) | it waited 1.4 s, whatever the failure timeout |
 | [A job never ended if `SIGCHLD` was ignored](bugs/ignored-sigchld-hangs-the-job.md) | the kernel discarded the status of each rank |
 | [A standby launcher cancelled another job of its allocation](bugs/slurm-standby-cancels-a-second-job.md) | it took the allocation for its own |
+| [An edit between legs to a carried file was undone](bugs/edit-between-legs-to-a-carried-file-is-undone.md) | the rank put its older copy back |
 | [`rack="east"` was two racks](bugs/quoted-rack-is-two-racks.md) | quotes were taken only from the ends of a line |
 | [`join` and a standby launcher tried only once before a time limit](bugs/one-try-before-a-time-limit.md) | a child that a rank had just then cost the job |
 | [`drain` said that a launcher's machine could be switched off](bugs/drain-passes-a-launchers-machine.md) | it knew only the job's own batch host, and only while that had a daemon |

@@ -49,4 +49,5 @@ These have every fix up to 8efdabed, among them the recorded cycle counter, the 
 | Python's `time.time` | 358, 367, 362 | 732, 382, 366 |
 
 The later build was slower on `named` in each turn, by 2% to 9%, and lost more at a checkpoint. The first run of the earlier build had so slow a start that its loss came out negative.
-The turns for commands' appends and shared offsets, and the records for running a command again, were not timed.
+In two runs in the emulated computer, on a loaded host, a command's appends on NFS took 4 to 9 times as long with their turns as at f42da090.
+The turns for shared offsets, and the records for running a command again, were not timed.

@@ -17,6 +17,12 @@ Each was made by a model that had not written the code, on the real system, in 1
 | 2f7e0e43, a0c8927c | replay, encryption, stores and links, with the record | 6 | 6 |
 | 2f7e0e43, a0c8927c | Fortran, processes, archives and NFS | 9 | 9 |
 | dc7f3680 | stacks, inputs, verdicts and the job directory | 2 | 2 |
+| f42da090 | the core, with the record | 5 | at least 3 |
+| f42da090 | programs, bindings and files | 8 | not asked |
+| f42da090 | the operator's tools | 9, and 7 smaller | at least 2 |
+| 760e6e81 to f5d549bd | filters, monitors and commands | 8 | 8 |
+| 760e6e81 to f5d549bd | threads, clocks and aborts, with the record | 9 | 7 |
+| 760e6e81 to f5d549bd | files that follow a rank | 2 | 2 |
 
 No record showed a message that was lost, repeated or reordered. Each find is now in `bugs/`, or among the [known issues](../README.md#known-issues).
 
@@ -24,6 +30,7 @@ Most finds of those who read the fixes came from the fixes themselves. The worst
 
 ## Not yet tried by anyone else
 
+- The fixes for moved directories, shared offsets, replaced inputs, `drain`, `join` and stopped ranks.
 - The fixes for the last three rows' finds, the rounds that are only for logs, and a `mkdir` that elects one rank of each node.
 - The changes to `full_disks_are_passed_over_and_their_machines_can_still_restore_ranks`, to `block_timers.c`, and to the test whose program dies before `MPI_Init`, which now waits for its script's change.
 - The change to `a_resumed_job_halts_if_somebody_else_has_changed_or_replaced_a_large_mapped_file`. It now deletes the original, since a rank follows one that has only been renamed.
@@ -42,3 +49,6 @@ Most finds of those who read the fixes came from the fixes themselves. The worst
 | The test of a damaged piece in `JOB/reads` removed the pieces | It damages them again |
 | Three tests of a bad link give `--wait-for-machines 15s` | They stay, since a detour now lasts for that time |
 | The simulator's checker of comparisons excuses bytes that a predecessor wrote too | It stays, since the rule now lets those go |
+| The test of a stopped rank allows `--wait-for-machines`, in place of 10 s | It stays, since a rank is restarted only after that time |
+| The test of an outdated job directory no longer edits a file beside it | That demand is an expected failure |
+| The checker `saved` passes over the receipts that bound a log | It stays. They are new, and like forecasts they record no delivery |

@@ -145,3 +145,11 @@ fn known_issue_ranks_that_share_a_computer_list_only_their_own_files() {
     let steps = "*:wait:go 0:write:/mnt/f 1:write:/mnt/f *:list:/mnt/* *:unlink:/mnt/f";
     assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, &["exit 0"]);
 }
+
+#[test]
+fn a_file_that_was_edited_between_two_legs_is_not_put_back_as_it_was() {
+    let commands =
+        "stop; ssh b 'echo 77 >/mnt/f'; launch resume job; touch go; reach end; lose b; touch end; ended";
+    let steps = "2:write:/mnt/f *:wait:go 2:write:f *:wait:end 2:read:/mnt/f";
+    assert_says(&format!("{SPARE} --checkpoint-every 1h"), PLAIN, steps, commands, LEFT);
+}

@@ -354,6 +354,11 @@ impl Session<'_> {
             });
         }
         copies.retain(|_, copy| copy.place.is_some());
+        let names = Vec::from_iter(copies.keys().cloned());
         self.outside.files.carried.0 = copies;
+        // The user may have edited one since the last leg.
+        if self.is_first_of_resumed_leg() {
+            self.drop_outdated_copies(|| names);
+        }
     }
 }
