@@ -23,6 +23,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A passing fault under Intel's Fortran runtime, or a static libgfortran.
 - A machine that loses packets, and an edit to the job's own bytes.
 - Metrics that anyone can read.
+- A command that is run again, and compares its files' times with the clock or looks through `/proc`.
 - An outsider's edit to a carried file, just before its machine is lost.
 - A large pending buffer that replay fills early, and a rank that hangs on a file server or is frozen.
 - The gaps of `doctor`, a launcher that is cut off over ssh, a full stdout, and a resume that is killed in a common log.

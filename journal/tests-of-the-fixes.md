@@ -23,6 +23,7 @@ Each was made by a model that had not written the code, on the real system, in 1
 | 760e6e81 to f5d549bd | filters, monitors and commands | 8 | 8 |
 | 760e6e81 to f5d549bd | threads, clocks and aborts, with the record | 9 | 7 |
 | 760e6e81 to f5d549bd | files that follow a rank | 2 | 2 |
+| 28a91acb | a wrapper's first and last lines | 2 | 2 |
 
 No record showed a message that was lost, repeated or reordered. Each find is now in `bugs/`, or among the [known issues](../README.md#known-issues).
 

@@ -130,7 +130,7 @@ def ranks_keep_their_variables(t: Trial) -> None:
 
 @scenario(45, random=True)
 def fenced_starts(t: Trial) -> None:
-    """Scripts append to a log before the program. A machine is lost before MPI_Init, which the job must survive, and then at any moment around it. No line may come twice."""
+    """Scripts append to a log before the program. A machine is lost before MPI_Init, which must halt the job, and then at any moment around it. No line may come twice."""
     for turn in range(6):
         job = wrapped(t, f'{STARTED}; sleep {0.5 if turn else 5}; "$@"; {TOLD}', "", BRISK)
         await_sleepers(job, 1 if turn else 6)
@@ -140,9 +140,9 @@ def fenced_starts(t: Trial) -> None:
         code = job.finish("P62", may_halt=not is_past)
         started = sorted(text_of(job.work / "started").split())
         t.expect("P39 P62", len(started) == len(set(started)) and (code != 0 or len(started) == 6), f"it ended with {code}, and the first lines wrote {started}")
-        t.expect("P62", turn or code == 0, f"a script that had made a change was lost before MPI_Init, and the job ended with {code}")
+        t.expect("P62", turn or code == HALTED, f"a script that had made a change was lost before MPI_Init, and the job ended with {code}")
         if code == HALTED:
-            t.expect("P62", any(it in job.stderr for it in ("it failed before its first checkpoint", "did not do the same", "cannot be repeated")), job.last_words())
+            t.expect("P62", "it failed before its first checkpoint" in job.stderr, job.last_words())
         elif code == 0:
             told_right(job)
         job.close()

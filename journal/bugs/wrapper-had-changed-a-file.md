@@ -28,3 +28,13 @@ What a trail cannot hold, a line on stderr at the start, and a command that is k
 ## Test
 
 `starts`, `last_lines`, `models/failure-at-the-start-halts-a-wrapper`, `models/failure-in-a-wrappers-last-lines-halts` and the frozen `lost-after-the-program`.
+
+## Undone
+
+This fix was taken back, so the bug is open, and the tests above are as they were before it.
+An independent test got two wrong answers from it, and three older tests failed: a deleted file that shells share no longer halted a restore, and a command that another rank's script had killed was run again.
+
+- A second run reads a new time, but the writes that it skips keep their old one. `t=$(date +%s); cp result keep; rm result; find keep -type f ! -newermt @$t -delete` deleted the result, after a failure before `find`.
+- A look through `/dev/fd` or `/proc/self/cwd` is not followed, and saw the first run's later changes.
+
+Both are still open for a program's own commands, which are run again by the same rule.

@@ -1,4 +1,4 @@
-//! A failure during the lines after the program: they go on where they were, unless they have raised a fence. Nothing is taken back.
+//! A failure during the lines after the program: they run again unless they have raised a fence. Nothing is taken back.
 
 use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
@@ -42,8 +42,12 @@ fn last_lines_that_have_changed_nothing_run_again_and_take_effect_once() {
 }
 
 #[test]
-fn last_lines_that_have_done_what_no_trail_holds_halt_the_job() {
-    for (how, words) in [("fed", "had changed fifo"), ("signalling", "had sent a signal")] {
+fn last_lines_that_have_done_what_others_could_notice_halt_the_job() {
+    for (how, words) in [
+        ("tidy", "`mkdir` had changed results"),
+        ("fed", "had changed fifo"),
+        ("signalling", "had sent a signal"),
+    ] {
         let mut job = paused(how, ALONE);
         kill_script(&mut job);
         job.tell("more");
@@ -52,13 +56,11 @@ fn last_lines_that_have_done_what_no_trail_holds_halt_the_job() {
 }
 
 #[test]
-fn last_lines_that_have_made_a_directory_go_on_after_the_loss_of_their_machine() {
+fn the_fence_of_the_last_lines_outlives_their_machine() {
     let mut job = paused("tidy", SPARE);
     let status = job.wait_to_see("a machine to spare", |status| status.is_up("m3") && status.can_lose > 0);
     job.regrow(&format!("kill job --force --machine {}", status.ranks[0].machine.as_ref().unwrap()));
-    job.wait_to_see("a restart", |it| it.ranks[0].incarnation > 0);
-    job.tell("more");
-    assert!(job.finish_with(0).file("results/part.0").exists());
+    job.assert_halts(&[FENCED, "had changed results"]);
 }
 
 /// Rank 1's script watches an inner shell of rank 0's, which has ended.
@@ -72,12 +74,12 @@ fn a_script_that_has_been_taken_to_have_ended_does_not_run_again() {
 }
 
 #[test]
-fn last_lines_that_run_again_leave_what_they_and_another_job_have_appended() {
+fn a_halt_for_the_last_lines_leaves_what_they_and_another_job_have_appended() {
     let mut job = paused("appending", ALONE);
     job.tell("go").wait_for_file("moved");
     let mut all = std::fs::File::options().append(true).open(job.path("all")).unwrap();
     all.write_all(b"other\n").unwrap();
     kill_script(&mut job);
     job.tell("more");
-    assert_eq!(job.finish_with(0).read("all"), "old\npart\nother\n");
+    assert_eq!(job.assert_halts(&[FENCED, "had changed all"]).read("all"), "old\npart\nother\n");
 }

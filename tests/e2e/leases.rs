@@ -242,7 +242,7 @@ fn a_late_append_halts_the_job() {
 }
 
 #[test]
-fn a_script_that_freezes_inside_an_append_halts_its_successor() {
+fn a_script_that_freezes_inside_a_call_has_raised_its_fence() {
     let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
     let pid = job.wait_for_line("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some()).ranks[0]
         .pid
@@ -251,11 +251,11 @@ fn a_script_that_freezes_inside_an_append_halts_its_successor() {
     freeze.arg(pid.to_string()).args(["inside", "log"]).current_dir(job.path("")).stdin(Stdio::piped());
     let mut freeze = freeze.spawn().unwrap();
     let daemon = pause_daemon(job.wait_for_file("frozen"));
-    job.wait_for_warning("did not do the same");
+    job.wait_for_warning("it failed before its first checkpoint");
     // The halt may have ended the script already.
     freeze.wait().unwrap();
     daemon.signal(Signal::CONT);
-    let outcome = job.assert_halts(&["did not do the same", "had changed log"]);
+    let outcome = job.assert_halts(&["it failed before its first checkpoint", "had changed log"]);
     assert!(!outcome.file("ready").exists(), "a successor has run");
 }
 

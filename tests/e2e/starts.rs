@@ -1,7 +1,6 @@
 //! A failure before the first checkpoint. A rank that has a script starts afresh, unless it has raised a fence.
 
-use regrow_tests::{Job, Process, Program};
-use rustix::process::Signal;
+use regrow_tests::{Job, Program};
 
 const ALONE: &str = "-n 1 --machines 1 --checkpoint-every 1h";
 const FENCED: &str = "it failed before its first checkpoint";
@@ -26,58 +25,16 @@ fn killed(mut job: Job) -> Job {
 }
 
 #[test]
-fn a_script_that_starts_afresh_makes_each_change_once_and_sees_the_files_as_it_did() {
-    for (line, log) in [
-        ("mkdir out && echo made >>log", "made\n"),
-        ("exec 3>notes; head notes >>log; echo one >&3; head notes >>log", "one\n"),
-        ("[ -e grid ] || { touch grid; echo new >>log; }", "new\n"),
-        ("read -r it <input; rm input && echo $it >>log", "one\n"),
-        ("ln -s input link && chmod 600 input && cat link >>log", "one\ntwo\n"),
-        ("for ((it = 1; ; it++)); do mkdir run.$it 2>&- && break; done; ls -d run.* >log", "run.1\n"),
-    ] {
-        let script = format!("set -e; {line}; status=$?; \"$@\"; exit $status");
-        assert_eq!(killed(waiting(&script, "plain")).stop().read("log"), log, "{line}");
-    }
-}
-
-#[test]
-fn a_fresh_start_that_asks_for_other_changes_or_fewer_halts_the_job() {
-    for line in [
-        "sed -i s/one/new/ input",
-        "mktemp -d work.XXXXXX >/dev/null",
-        "[ -e /proc/self/cwd/out ] || mkdir out",
-        "[ -e /proc/self/cwd/out ] && { echo waiting; exit; }; mkdir out",
-    ] {
-        killed(waiting(&format!("{line}; \"$@\""), "plain")).assert_halts(&["did not do the same"]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "did not do the same")]
-fn known_issue_a_script_that_has_logged_its_id_survives_a_failure_at_the_start() {
-    killed(waiting(r#"echo $$ >>log; "$@""#, "plain")).stop_or_report();
-}
-
-#[test]
-fn a_script_starts_afresh_if_a_command_is_killed_half_way_through_its_file() {
-    let command = "echo first >made; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo second >>made";
-    let mut job = with_script(ALONE, &format!("sh -c '{command}'; exec \"$@\""), "plain");
-    job.start_nodes(1).attach().wait_for_growth_from("made", 0);
-    let script = job.process_of(0);
-    let child = |pid| Process::all().find(|it| it.parent() == Some(pid));
-    let command = job.wait("its pause", |_| child(script.pid).filter(|it| child(it.pid).is_some()));
-    job.expect_restart_of(&[0]);
-    assert!(command.signal(Signal::KILL));
-    job.wait("the script to end or go on", |job| {
-        (!script.is_alive() || !job.stdout().is_empty()).then_some(())
-    });
-    job.tell("go");
-    assert_eq!(job.stop().read("made"), "first\nsecond\n");
-}
-
-#[test]
-fn what_a_script_has_done_that_no_trail_holds_halts_a_fresh_start() {
+fn whatever_a_script_has_done_that_others_could_notice_halts_a_fresh_start() {
     for (line, words) in [
+        ("mkdir out", "`mkdir` had changed out"),
+        ("exec 3>notes", "had changed notes"),
+        ("touch grid", "`touch` had changed grid"),
+        ("rm input", "`rm` had changed input"),
+        ("sed -i s/one/new/ input", "`sed` had changed"),
+        ("ln -s input link", "`ln` had changed link"),
+        ("chmod 600 input", "`chmod` had changed input"),
+        ("mktemp -d work.XXXXXX >/dev/null", "`mktemp` had changed work."),
         ("exec 3<input; flock -s 3", "`flock` had used a lock"),
         ("echo seed $RANDOM >&2", "had printed to stderr"),
         ("kill -WINCH $$", "had sent a signal"),
@@ -94,17 +51,11 @@ fn nothing_is_appended_twice_by_any_process_that_starts_before_mpi_init() {
         (r#"echo 1 >>log; "$@""#, "plain", "1\n"),
         (r#"/usr/bin/python3 -c 'print(1, file=open("log", "a"))'; "$@""#, "plain", "1\n"),
         (r#"exec "$@""#, "appending", "1\n"),
-        (r#""$@" | tee -a log"#, "plain", "waiting\njoined\nheard nothing given nothing\n"),
+        (r#""$@" | tee -a log"#, "plain", "waiting\n"),
     ] {
         let mut job = waiting(script, how);
         job.wait_for_growth_from("log", 0);
-        // A failure within the append would halt the job.
-        let script_id = job.process_of(0).pid;
-        let is_busy = |it: Process| {
-            it.parent() == Some(script_id) && it.read("comm") == "tee\n" && !it.read("wchan").contains("poll")
-        };
-        job.wait("`tee` to rest", |_| (!Process::all().any(is_busy)).then_some(()));
-        assert_eq!(killed(job).stop().read("log"), log, "{script}");
+        assert_eq!(killed(job).assert_halts(&[FENCED, "had changed log"]).read("log"), log, "{script}");
     }
 }
 

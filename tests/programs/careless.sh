@@ -1,6 +1,4 @@
 #!/bin/bash
 # Ignores the status of a command that makes `input`, and that waits half way for a file called `go`.
-# It cannot start afresh, since it has printed to stderr.
-echo preparing >&2
 sh -c 'echo first >input; echo $$ >draft; mv draft pid; until [ -e go ] || [ ! -e "$PWD" ]; do sleep 0.1; done; echo second >>input'
 exec "$@"

@@ -33,9 +33,7 @@ struct Layout {
     is_capture_durable: u32,
     wanted_fence: u32,
     saved_fence: u32,
-    inherited_fences: u32,
-    has_begun: u32,
-    waived_fence: u32,
+    is_fenced: u32,
     has_passing_fence: u32,
     has_unsaved_fence: u32,
     awaited_ranks: u32,
@@ -254,29 +252,13 @@ impl<F: AsFd> Board<F> {
         self.set_word(at!(has_unsaved_fence), 0);
     }
 
-    /// How many such receipts this incarnation has inherited.
-    pub fn inherited_fences(&self) -> u32 {
-        self.word(at!(inherited_fences))
+    /// Whether this incarnation has inherited such a receipt.
+    pub fn is_fenced(&self) -> bool {
+        self.word(at!(is_fenced)) != 0
     }
 
-    pub fn set_inherited_fences(&self, count: u32) {
-        self.set_word(at!(inherited_fences), count);
-    }
-
-    /// The number of the script's latest fence that has a waiver in the job directory.
-    pub fn waived_fence(&self) -> u32 {
-        self.word(at!(waived_fence))
-    }
-
-    pub fn set_waived_fence(&self, number: u32) {
-        self.set_word(at!(waived_fence), number);
-    }
-
-    /// Says whether the caller is the first program of this incarnation to ask.
-    pub fn note_beginning(&self) -> bool {
-        let is_first = self.word(at!(has_begun)) == 0;
-        self.set_word(at!(has_begun), 1);
-        is_first
+    pub fn note_fenced(&self) {
+        self.set_word(at!(is_fenced), 1);
     }
 
     /// Whether the rank has passed `MPI_Finalize`, so that other ranks' scripts may be past their programs.

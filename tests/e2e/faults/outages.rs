@@ -125,13 +125,10 @@ fn an_outage_during_the_checks_does_not_let_a_script_append_twice_or_remove_a_ne
         job.start_nodes(1).attach().wait_for_line("waiting");
         std::fs::write(job.path("file"), "line\n").unwrap();
         job.kill_rank(0).tell("go");
-        let outcome = match how {
-            "append" => job.assert_halts(&[
-                "it failed before its first checkpoint, and `outage.c.out` had changed",
-                "file.",
-            ]),
-            _ => job.finish(),
-        };
+        let outcome = job.assert_halts(&[
+            "it failed before its first checkpoint, and `outage.c.out` had changed",
+            "file.",
+        ]);
         assert_eq!(outcome.read("file"), "line\n", "{how}");
     }
 }

@@ -50,9 +50,7 @@ pub fn begin(board: &Board<BorrowedFd>, family: u64, id: Key, is_repeat: bool) -
     let _turn = tape.await_turn()?;
     tape.clear(id)?;
     let is_in_doubt = is_repeat && tape.load()?;
-    // The directory of claims is made only when it is needed.
-    let job = super::parent(&board.computers()).to_vec();
-    tape.set(Word::Device, step::glance(AT_FDCWD, &job).map_or(0, |it| step::device_of(&it)));
+    tape.set(Word::Device, step::glance(AT_FDCWD, &board.claims()).map_or(0, |it| step::device_of(&it)));
     tape.set(Word::Owner, family);
     Ok(is_in_doubt)
 }
@@ -87,19 +85,14 @@ pub fn discard(board: &Board<BorrowedFd>, await_needless: impl FnOnce()) {
     let _ = tape.clear(0);
 }
 
-/// If the trail is that family's, it follows no more calls. Its files stay.
-pub fn give_up(board: &Board<BorrowedFd>, family: u64) {
-    if Tape(board).get(Word::Owner) == family {
-        require_caught_up(board);
-        Tape(board).set(Word::Owner, 0);
-    }
-}
-
 /// In a child: comes before something that must not be done twice. `what` continues "it had".
 pub(super) fn end(what: &str) {
     // The first wait keeps a process that has outlived its rank from raising a fence for nothing.
     let board = Board(borrow(fd::LENT_BOARD));
-    own_family().into_iter().for_each(|family| give_up(&board, family));
+    if own_family() == Ok(Tape(&board).get(Word::Owner)) {
+        require_caught_up(&board);
+        Tape(&board).set(Word::Owner, 0);
+    }
     await_any_lease(&board);
     fence::raise(Fence::Command, &format!("it had {what}"));
     await_any_lease(&board);

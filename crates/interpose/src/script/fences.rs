@@ -1,10 +1,10 @@
-//! What a script does before the first checkpoint or after the program has no receipts. The first thing that another process
-//! could notice, and that no trail holds (`trails`), raises a fence.
+//! What a script does before the first checkpoint or after the program is not recorded, so it may be done again only
+//! if no other process can have noticed. The first thing that one could notice raises a fence.
 //!
 //! The daemon saves each such fence as a receipt too, before the script goes on. That one reaches a successor whose job
 //! directory is only a copy, and an incarnation that has been replaced can save none. The file has the words.
 
-use super::{board, halt, trails};
+use super::{board, halt};
 use crate::Session;
 use crate::fence::{self, Fence};
 use crate::files::{Place, flags_of, path_of, trail};
@@ -16,37 +16,27 @@ use rustix::thread::Timespec;
 
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
-/// The fence that a change would need now and that is not saved yet, and its number on the board. That of
-/// the receipt for its stage's trail is one less.
+/// The fence that a change would need now and that is not saved yet, and its number on the board.
 fn due() -> Option<(Fence, u32)> {
     let board = board();
     let due = match () {
-        () if board.has_rank_left() => (Fence::LastLines, 4),
-        () if board.awaits_checkpoint() => (Fence::Start, 2),
+        () if board.has_rank_left() => (Fence::LastLines, 2),
+        () if board.awaits_checkpoint() => (Fence::Start, 1),
         () => return None,
     };
     (board.saved_fence() < due.1 && !board.is_dismissed()).then_some(due)
 }
 
-/// Whether the rank can still start afresh, since a trail holds all that another process could have noticed.
+/// Whether the rank can still start afresh, since nothing has been done that another process could notice.
 pub fn can_start_afresh() -> bool {
     let board = board();
-    board.rank_process().is_none() && board.glance().wanted_fence < 2 && !board.is_dismissed()
+    board.rank_process().is_none() && board.glance().wanted_fence == 0 && !board.is_dismissed()
 }
 
 /// Comes before a process of the script does something that cannot be repeated. `what` continues "it had".
 pub fn before_change(what: &str) {
     let Some((fence, number)) = due() else { return };
     let _lifted = crate::lift_limits();
-    if trail::is_covered() {
-        if board().waived_fence() != number - 1 {
-            await_receipt(number - 1);
-            trails::waive(fence);
-            board().set_waived_fence(number - 1);
-        }
-        return;
-    }
-    trails::end();
     let deed = format!("`{}` had {what}", rustix::thread::name().unwrap_or_default().to_string_lossy());
     match fence {
         Fence::Start => fence::raise(
@@ -62,15 +52,8 @@ pub fn before_change(what: &str) {
             ),
         ),
     }
-    await_receipt(number);
-}
-
-fn await_receipt(number: u32) {
-    while board().saved_fence() < number && due().is_some() {
-        // Another process may have asked for a lower one at the same moment.
-        if board().glance().wanted_fence < number {
-            board().want_fence(number);
-        }
+    board().want_fence(number);
+    while due().is_some_and(|(_, due)| due == number) {
         super::await_lease_of_script();
         let _ = rustix::thread::nanosleep(&NAP);
     }
@@ -109,12 +92,9 @@ fn may_make_code(call: Syscall, place: Option<Place>) -> bool {
 
 /// Call as an incarnation begins.
 pub fn require_none() {
-    let inherited @ 1.. = board().inherited_fences() else { return };
-    let stage = if board().has_checkpoint() { Fence::LastLines } else { Fence::Start };
-    let words = [stage].into_iter().chain(Fence::AT_RESTART).find_map(fence::standing);
-    if words.is_none() && trails::count_waivers(stage) == inherited {
-        board().set_inherited_fences(0);
-    } else {
+    if board().is_fenced() {
+        let words =
+            [Fence::LastLines, Fence::Start].into_iter().chain(Fence::AT_RESTART).find_map(fence::standing);
         halt(words.as_deref().unwrap_or(
             "it or its script had done something that cannot be repeated, and this copy of the job directory does not say what",
         ));
@@ -145,8 +125,6 @@ impl Session<'_> {
             drop(self.go_live());
         }
         if !board().has_script() {
-            // The trail lacks what the program has looked at.
-            trails::end();
             self.recorder.await_lease();
         }
         board().note_script();

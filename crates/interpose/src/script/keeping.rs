@@ -381,7 +381,6 @@ impl Session<'_> {
                     .into(),
             );
         }
-        super::trails::begin(Fence::LastLines);
         board().note_rank_left();
         if matches!(self.outside.script, Script::Lost(_))
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)

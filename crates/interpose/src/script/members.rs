@@ -32,13 +32,6 @@ pub fn note_return() {
     }
 }
 
-/// Whether the script ends with this process.
-pub fn is_outermost() -> bool {
-    let own = real_pid() as u32;
-    board().first_process() == Some(own)
-        || board().members().last().is_some_and(|it| it.life == Life::Running(own))
-}
-
 /// Comes before each call by any process of the rank.
 #[inline]
 pub fn answer(call: Syscall) -> Option<Returned> {

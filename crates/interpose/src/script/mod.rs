@@ -5,9 +5,9 @@
 //!
 //! | A failure | What becomes of the script |
 //! |---|---|
-//! | before that checkpoint | it starts afresh, and follows its trail (`trails`), unless it has raised a fence (`fences`) |
+//! | before that checkpoint | it starts afresh, unless it has raised a fence (`fences`) |
 //! | while the program runs | the processes that wait for the rank come back with it (`waiting`, `keeping`), and so do those beside it (`companions`) |
-//! | after the program | its last lines run again likewise, unless they have raised a fence |
+//! | after the program | its last lines run again, unless they have raised a fence |
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
@@ -23,7 +23,6 @@ pub mod members;
 mod nameless;
 mod sharing;
 mod tee;
-mod trails;
 mod waiting;
 
 pub use crate::unwatched::cannot_be_watched;
@@ -57,9 +56,6 @@ pub fn watch() {
     if Board::inherited().is_some() {
         IS_WATCHED.store(true, Relaxed);
         fences::require_none();
-        if !board().has_checkpoint() && board().note_beginning() {
-            trails::begin(crate::fence::Fence::Start);
-        }
     }
 }
 
@@ -102,9 +98,6 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => {
             waiting::forestall(call, place);
-            if call.number == SYS_exit_group && members::is_outermost() {
-                trails::end();
-            }
             companions::before_call(call, place);
             fences::before_call(call, place);
             if call.number == SYS_kill && call.int(1) != 0 {
@@ -165,7 +158,6 @@ impl Outside {
     pub fn join(&mut self, is_in_script: bool) {
         IS_WATCHED.store(false, Relaxed);
         let Some(board) = Board::inherited() else { return };
-        trails::end();
         board.set_rank_process(crate::threads::real_pid() as u32);
         self.files.join();
         self.has_had_helpers |= is_in_script || board.has_changed_files();

@@ -228,7 +228,9 @@ impl RankProcess {
         board.set_lists_own_disks(job.protection);
         board.set_spans_hosts(job.hosts.len() > 1 && has_real_address);
         board.set_first_cut(job.resumed.iter().flat_map(|it| it.past.kept.last()).map(|it| it.number).sum());
-        board.set_inherited_fences(Receipt::all(receipts).filter(|it| it.0 == Receipt::Fence).count() as u32);
+        if Receipt::all(receipts).any(|(receipt, _)| receipt == Receipt::Fence) {
+            board.note_fenced();
+        }
         board.set_leg(spawn_config.job.leg());
         own_disks::note_ranks_here(&board, spawn_config.ranks_here);
         if board.lists_own_disks() && incarnation_id.incarnation > 0 {

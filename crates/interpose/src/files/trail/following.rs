@@ -48,9 +48,6 @@ pub fn follow(call: Syscall) -> Option<Returned> {
     let tape = Tape(&board);
     let family = (uses_file && WITHIN.get().is_none()).then(|| family.or_else(|| own_family().ok()))??;
     (tape.get(Word::Owner) == family).then_some(())?;
-    // The trail's own calls must not be taken for those of a rank that has just begun to record.
-    let _pass = crate::script::joining::admit(call);
-    (!crate::threads::is_rank()).then_some(())?;
     WITHIN.set(Some(Kind::Look));
     let result = Step::of(call, || tape.get(Word::Device)).and_then(|step| {
         let result = repeat(&tape, &step).unwrap_or_else(|| note(&tape, &step, family));
