@@ -34,6 +34,7 @@ The restored processes are all children of one keeper. The board tells each whic
 An independent test had a monitor write an order to a file, which the program obeyed and emptied. The restored monitor found the file as long as at the checkpoint, and wrote the order again. Now only a process that reads a pipe is spared the fence, and a file that has changed but not grown halts the restore.
 The same test found that a restored process lost its `taskset`. Reading showed that another rank's `kill -0` would take a companion to have ended, so that now counts as a fence.
 It also lost a monitor's lines in a resume after a late capture. The daemon passed the cut on in two places, and only one held it back.
+Under load, two tests left a `sleep` behind. Its rank had died in a capture, for whose end it waited. It now goes on once the rank has gone.
 
 ## Cost
 

@@ -41,7 +41,12 @@ fn with_recorder(
 pub(crate) fn as_outage_if_away(board: &Board<BorrowedFd>, errno: Errno) -> Errno {
     // An empty directory may be in its place, as a mount point is. Every job directory has this one.
     let is_away = || rustix::fs::stat([crate::files::parent(&board.undo()), b"/legs"].concat()).is_err();
-    if errno == Errno::NOENT && is_away() { Errno::NOTCONN } else { errno }
+    if errno != Errno::NOENT || !is_away() {
+        return errno;
+    }
+    // The daemon tells the user of a missing directory only if a lease is wanted.
+    board.wish_for_lease();
+    Errno::NOTCONN
 }
 
 pub fn complaint(errno: Errno) -> String {

@@ -89,7 +89,9 @@ fn sleep(call: Syscall, at: usize, zero: Duration) -> Option<Returned> {
     let is_over = rest(Ends::Handled, |nap| {
         let left = left();
         // Otherwise several sleepers might never rest all at once.
-        let is_over = left == Timespec::default() && board().image_request() == 0;
+        let is_over = left == Timespec::default()
+            && (board().image_request() == 0
+                || board().rank_process().is_some_and(|rank| !crate::script::family::is_alive(rank)));
         let nap = if left == Timespec::default() { *nap } else { left.min(*nap) };
         is_over || take_nap(&nap)
     });
