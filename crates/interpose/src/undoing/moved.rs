@@ -23,7 +23,16 @@ pub fn is_outdated() -> bool {
 
 /// The call to make in the place of this one. `paths` keeps what that points to.
 #[inline(never)]
-pub fn follow(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
+pub fn follow(call: Syscall, paths: &mut Vec<CString>) -> Syscall {
+    // A thread may be cancelled anywhere in a wait, and the way to a thread-local variable cannot be unwound.
+    if crate::route::place_of(call).is_none() && call.number != libc::SYS_execve {
+        return call;
+    }
+    follow_paths(call, paths)
+}
+
+#[inline(never)]
+fn follow_paths(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     if !crate::threads::is_inside() {
         FOLLOWED_IN_LEG.set(None);
     }
