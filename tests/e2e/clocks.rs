@@ -238,9 +238,9 @@ fn readings_that_replay_adds_in_a_region_leave_a_doubt_if_they_pass_a_later_one(
     replay_block_timers("late").finish_with_doubt("more work in a parallel region").assert_passed();
 }
 
-/// A known issue. The blocks do not fit before the reading that follows them.
+/// A known issue. The blocks do not fit before the reading that follows them. The first that is cut short may lose too little for a doubt.
 #[test]
-#[should_panic(expected = "more work in a parallel region")]
+#[should_panic(expected = "a block took")]
 fn known_issue_blocks_that_replay_adds_in_a_region_are_timed_with_no_doubt() {
     replay_block_timers("growing").finish_or_report().assert_passed();
 }

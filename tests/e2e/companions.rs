@@ -140,20 +140,17 @@ fn a_restored_process_has_no_more_cores_than_it_had() {
 
 #[test]
 fn a_failure_halts_the_job_if_another_ranks_script_watches_a_companion_by_its_id() {
-    let script = r#"if [ $PMI_RANK = 0 ]; then sleep 1h & echo $! >id; "$@"; kill $!; exit; fi
+    let script = r#"if [ $PMI_RANK = 0 ]; then sleep 1h & echo id $!; "$@"; kill $!; exit; fi
         (until [ -e go ]; do sleep 0.1; done; while kill -0 $(<id); do : >>watching; sleep 0.1; done) & "$@""#;
     let mut job = Job::init(
         "-n 2 --machines 1 --checkpoint-every 1h",
         &Program::new("numbered_lines.c", "").through("starting.sh"),
     );
     std::fs::write(job.path("script"), script).unwrap();
-    job.start_nodes(1)
-        .attach()
-        .wait_for_checkpoints(1)
-        .tell("go")
-        .wait_for_file("watching")
-        .kill_rank(0)
-        .tell("stop");
+    job.start_nodes(1).attach().wait_for_checkpoints(1).wait_for_line("line 2");
+    std::fs::write(job.path("id"), job.stdout().lines().find_map(|it| it.strip_prefix("id ")).unwrap())
+        .unwrap();
+    job.tell("go").wait_for_file("watching").kill_rank(0).tell("stop");
     job.assert_halts(&["cannot be repeated"]);
 }
 
