@@ -106,11 +106,11 @@ __attribute__((noipa)) static void paint_stack(int is_painted) {
         REQUIRE(!is_painted || top[-depth] == 0 || top[-depth] == 0x55, "something was left %d bytes down", depth);
 }
 
-/* Between two blocks the runtime itself makes no system call. */
+/* Between two blocks the runtime itself makes no system call. The first two are for the loader, which binds functions lazily. */
 static void leavings(void) {
     int turn = 0;
 #pragma omp parallel for schedule(dynamic) firstprivate(turn)
-    for (int block = 0; block < 2000; block++) paint_stack(turn++ > 1 && omp_get_thread_num() == 0);
+    for (int block = 0; block < 2000; block++) paint_stack(omp_get_thread_num() == 0 && turn++ > 1);
 }
 
 static void *print_for_ever(void *file) {
