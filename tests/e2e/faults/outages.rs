@@ -252,6 +252,12 @@ fn assert_moves_on(every: &str, program: Program) {
     let others = ["m1", "m2", "m3"];
     let dead = "mount -n -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 dead shared 3<>/dev/fuse";
     others.iter().for_each(|name| _ = cluster.shell_on(name, dead));
+    // What was read of a small input is kept, so its replay needs no mount.
+    if program.args == "input" {
+        cluster.crash(&["m0"]).wait_for_recovery();
+        cluster.may_restart([0]).tell("stop");
+        return assert_eq!(cluster.finish().status.ranks[0].incarnation, 1);
+    }
     cluster.crash(&["m0"]).wait_for_warning("will try for up to five minutes");
     let status = cluster.wait_to_see("the successor", |status| status.ranks[0].incarnation == 1);
     let home = status.ranks[0].machine.clone().unwrap();
