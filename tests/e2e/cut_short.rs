@@ -92,6 +92,87 @@ fn a_second_run_of_a_command_is_shown_the_files_as_the_first_found_them() {
     assert_goes_on("mkdir d; touch d/0; n=$(ls d | wc -l); touch d/$n; WAIT; echo $n d/*", "1 d/0 d/1\n");
 }
 
+/// Its files keep their first times, so with a new date they would all seem older than the run.
+#[test]
+fn a_second_run_is_shown_the_date_as_the_first_read_it() {
+    // `date` calls `clock_gettime`, bash `gettimeofday`, and Perl `time`.
+    for reading in ["date +%s", "bash -c 'echo $EPOCHREALTIME'", "perl -e 'print time'"] {
+        let keep = "sleep 0.1; mkdir keep; cp input keep/new; rm input";
+        let prune = "find keep -type f ! -newermt @$t -delete; ls keep";
+        assert_goes_on(&format!("t=$({reading}); {keep}; WAIT; {prune}"), "new\n");
+    }
+}
+
+#[test]
+fn a_command_that_had_logged_the_time_goes_on_and_then_reads_the_present() {
+    let stamp = "date +%s%N >>log";
+    assert_goes_on(&format!("{stamp}; WAIT; {stamp}; sort -cu log; wc -l <log"), "2\n");
+}
+
+#[test]
+fn a_second_run_of_a_child_of_fork_is_shown_the_clocks_as_the_first_read_them() {
+    let mut job = running("WAIT", "fork-timed");
+    kill(&mut job);
+    assert_eq!(job.stop().read("times").lines().count(), 1);
+}
+
+#[test]
+fn a_second_run_is_shown_the_files_as_the_first_found_them_however_it_spells_their_paths() {
+    let looks = "stat -Lc %s /dev/fd/7 /proc/self/fd/7 /proc/self/cwd/input /usr/lib/../..$PWD/input";
+    assert_goes_on(&format!("x=$({looks}); echo more >>input; WAIT; echo $x"), "7 7 7 7\n");
+    assert_goes_on("[ -e /proc/self/cwd/out ] && x=old || x=new; : >out; WAIT; echo $x", "new\n");
+}
+
+#[test]
+fn a_second_run_is_shown_the_name_that_its_directory_had() {
+    for pwd in ["/bin/pwd", "env -i /bin/pwd", "readlink /proc/self/cwd"] {
+        let command =
+            format!("mkdir a; exec 5<a; cd /dev/fd/5; x=$({pwd}); cd $OLDPWD; mv a b; WAIT; basename $x");
+        assert_goes_on(&command, "a\n");
+    }
+}
+
+fn assert_halts_for(look: &str) {
+    let mut job = running(&format!("x=$({look}); echo more >>input; WAIT; echo $x"), "nothing");
+    kill(&mut job);
+    job.assert_halts(&["cannot be run again", "in a way that is not recorded", "input"]);
+}
+
+/// Another process may have ended because of the first run's change.
+#[test]
+fn a_second_run_is_not_shown_other_processes_as_they_are_after_its_changes() {
+    ["kill -0 1", "cat /proc/1/stat", "ls /proc", "cd /proc; cat 1/stat"]
+        .into_iter()
+        .for_each(assert_halts_for);
+}
+
+#[test]
+fn a_second_run_is_not_shown_a_later_file_or_date_by_a_way_that_is_not_recorded() {
+    let looks =
+        ["wc -c /proc/$$/fd/7", "wc -c /proc/self/root$PWD/input", "env -i stat -L /dev/fd/7", "env -i date"];
+    looks.into_iter().for_each(assert_halts_for);
+}
+
+/// A known issue. A traced program reads the date with no system call.
+#[test]
+#[should_panic(expected = "in a way that is not recorded")]
+fn known_issue_a_rank_survives_a_failure_in_a_command_whose_traced_program_had_read_the_date() {
+    let mut job = running("x=$(env -i date); : >out; WAIT", "nothing");
+    kill(&mut job);
+    job.finish_or_report();
+}
+
+#[test]
+fn a_second_run_does_not_go_on_with_a_library_that_the_first_has_replaced_or_removed() {
+    let system = "/lib/x86_64-linux-gnu";
+    for later in [format!("cp {system}/libdl.so.2 l"), "rm l".into()] {
+        let first = format!("cp {system}/libutil.so.1 l; x=$(LD_PRELOAD=$LD_PRELOAD:./l /bin/echo 2>&1)");
+        let mut job = running(&format!("{first}; {later}; WAIT"), "nothing");
+        kill(&mut job);
+        job.assert_halts(&["did not do the same when it was run again"]);
+    }
+}
+
 #[test]
 fn a_command_that_had_compressed_and_removed_files_goes_on_with_the_next() {
     let command = "gzip a b; tar cf - c | gzip >c.tgz; WAIT; gzip c; zcat ?.gz | cksum";
@@ -111,11 +192,8 @@ fn a_command_that_had_compressed_and_removed_files_goes_on_with_the_next() {
 
 #[test]
 fn a_second_run_that_asks_for_other_changes_or_for_fewer_halts_the_job_and_makes_none() {
-    for command in [
-        "echo $$ >>log; WAIT",
-        "p=$$; while [ $p != 0 ]; do if grep -qzx m1 /proc/$p/cmdline; then echo 1 >>log; WAIT; fi; \
-         p=$(sed -n 's/^PPid:.//p' /proc/$p/status); done",
-    ] {
+    // No trail has Python's caches, so the second run finds that one made.
+    for command in ["echo $$ >>log; WAIT", "if mkdir __pycache__ 2>&-; then echo 1 >>log; WAIT; fi"] {
         let mut job = running(command, "nothing");
         cut_short(&mut job, |job| job.kill_machines(&["m1"])).tell("go");
         let outcome = job.assert_halts(&["did not do the same when it was run again", "log"]);

@@ -12,6 +12,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 
 extern char **environ;
 
@@ -32,6 +33,12 @@ static void stick_in_tee(void) {
     REQUIRE(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter) >= 0, "there is no filter");
 }
 
+static void log_times(void) {
+    struct timespec date, since_boot;
+    clock_gettime(CLOCK_REALTIME, &date), clock_gettime(CLOCK_MONOTONIC, &since_boot);
+    dprintf(open("times", O_WRONLY | O_CREAT | O_APPEND, 0644), "%ld %ld %.9f\n", date.tv_nsec, since_boot.tv_nsec, MPI_Wtime());
+}
+
 static int run(const char *how) {
     int child, status;
     char line[64];
@@ -45,8 +52,11 @@ static int run(const char *how) {
         REQUIRE(waitpid(child, &status, 0) == child, "it is another child");
         return status;
     }
-    if (!strcmp(how, "fork")) {
-        if (!(child = fork())) execlp("sh", "sh", "command", NULL), _exit(127);
+    if (!strncmp(how, "fork", 4)) {
+        if (!(child = fork())) {
+            if (!strcmp(how, "fork-timed")) log_times();
+            execlp("sh", "sh", "command", NULL), _exit(127);
+        }
         REQUIRE(waitpid(child, &status, 0) == child, "it is another child");
         return status;
     }

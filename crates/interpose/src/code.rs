@@ -222,6 +222,11 @@ pub fn library() -> Option<Vec<u8>> {
     regrow_code::Preload::can_name(&path).then_some(path)
 }
 
+/// Whether this is that library, or one of its aliases.
+pub fn is_regrows(path: &[u8]) -> bool {
+    is_library(path) || is_alias(path)
+}
+
 fn is_alias(path: &[u8]) -> bool {
     regrow_code::ALIASES.iter().any(|alias| {
         path.ends_with(alias.as_bytes()) || alias.as_bytes().strip_prefix(b"regrow/") == Some(path)

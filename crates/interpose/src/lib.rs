@@ -97,6 +97,7 @@ pub fn divert_system_calls() {
     undoing::others::watch();
     identity::watch();
     unwatched::serve_if_summoned();
+    files::trail::follow_libraries();
 }
 
 /// These load MPI only when the script asks for it.

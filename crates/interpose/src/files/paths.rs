@@ -50,7 +50,7 @@ pub struct Place {
     pub argument: usize,
 }
 
-fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, [] | b"."))
 }
 
@@ -68,7 +68,7 @@ pub fn is_in_system(path: &[u8]) -> bool {
 }
 
 /// The descriptor at which a path starts, and the rest of it. For one that starts at the root there is none.
-fn origin(call: &Syscall, place: Place) -> (Option<RawFd>, &[u8]) {
+pub(super) fn origin(call: &Syscall, place: Place) -> (Option<RawFd>, &[u8]) {
     let path = call.path(place.argument);
     if !path.starts_with(b"/") {
         return (Some(place.directory), path);

@@ -1,18 +1,23 @@
 //! **A command that is cut short is run again, and goes on where the first run stopped.**
 //!
 //! Nothing is taken back, since another process may have seen it. Instead the command's processes leave a *trail*: each
-//! change to a file, and all that they had learnt of files before it. A second run is shown the same things, and must ask
+//! change to a file, and all that they had learnt of files and of the date before it. A second run is shown the same things, and must ask
 //! for the same changes in the same order. Those are only feigned. At the end of the trail it goes live, and any difference
-//! before that halts the job. So other processes see each change once, as if one run had paused.
+//! before that halts the job. So does a look at anything else that may have changed since (`present`). Other processes
+//! therefore see each change once, as if one run had paused.
 //!
 //! What no trail can hold, such as a signal or a lock, raises [`Fence::Command`] instead. The fence falls once the status of
 //! every child is saved, and none has left a process behind.
 
 mod following;
+mod present;
 mod step;
 mod tape;
 
-pub use following::{follow, is_covered, keep_before_removal};
+pub use following::{
+    follow, follow_libraries, follow_reading, is_covered, is_repeating, keep_before_removal,
+};
+pub use present::{asks_the_time_or_after_others, is_steady};
 
 use super::claims::{Key, key};
 use super::location::{Location, open_path, path_of};
@@ -31,9 +36,6 @@ use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use std::os::fd::{AsFd, BorrowedFd};
 use tape::{Tape, Word};
-
-/// Stands for the script's processes, where a trail would be a family's.
-pub const SCRIPT: u64 = u64::MAX;
 
 const PIPEFS_MAGIC: i64 = 0x5049_5045;
 const FS_IOC_FIEMAP: Ioctl = 0xc020_660b;
@@ -55,13 +57,8 @@ pub fn begin(board: &Board<BorrowedFd>, family: u64, id: Key, is_repeat: bool) -
     Ok(is_in_doubt)
 }
 
-/// Whether a change of the first run has yet to be asked for again.
-pub fn is_behind(board: &Board<BorrowedFd>) -> bool {
-    Tape(board).is_behind()
-}
-
 pub fn require_caught_up(board: &Board<BorrowedFd>) {
-    if is_behind(board) {
+    if Tape(board).is_behind() {
         halt_for_difference(board);
     }
 }
@@ -72,6 +69,18 @@ pub fn halt_for_difference(board: &Board<BorrowedFd>) -> ! {
         Tape(board).next_deed()
     ));
     crate::script::end_incarnation(board)
+}
+
+/// In a child that [is repeating](is_repeating).
+pub fn halt_for_look() -> ! {
+    let board = Board(borrow(fd::LENT_BOARD));
+    board.complain(&format!(
+        "a command that a failure had cut short cannot be run again, since `{}` looks at other processes, at the date or \
+         through /proc in a way that is not recorded. After that it had {}",
+        rustix::thread::name().unwrap_or_default().to_string_lossy(),
+        Tape(&board).next_deed()
+    ));
+    crate::script::end_incarnation(&board)
 }
 
 /// Ends the trail. `await_needless` returns once no successor can want it.

@@ -170,7 +170,7 @@ pub fn meant_thread(id: i32) -> i32 {
 }
 
 /// Which arguments of a call are ids of processes or threads.
-pub(super) fn arguments_with_ids(call: Syscall) -> Range<usize> {
+pub fn arguments_with_ids(call: Syscall) -> Range<usize> {
     use libc::*;
     #[allow(non_upper_case_globals, reason = "the kernel's names")]
     match call.number {

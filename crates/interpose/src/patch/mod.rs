@@ -22,7 +22,7 @@ mod symbols;
 pub use counters::{divert_counters, follow_loader};
 pub use entry::{entry, entry_keeping_flags};
 pub use imports::wrap_imports;
-pub use library::{extent_around, is_in_library, loader_state};
+pub use library::{extent_around, find_object, is_in_library, loader_state};
 
 use library::Library;
 use regrow_snapshot::vdso::FAR_JUMP;

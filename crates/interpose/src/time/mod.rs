@@ -29,6 +29,7 @@ pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
 pub use waits::{end_of_long_sleep, wait_through_checkpoints};
 
+use crate::files::trail;
 use crate::files::turns::{self, Step};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
@@ -55,7 +56,8 @@ const TICKS_PER_SECOND: u128 = 100;
 
 /// What `MPI_Wtime` shows where it cannot be recorded.
 pub fn now_for_any_thread() -> Duration {
-    unrecorded::elapsed(Source::Job)
+    // No clock of the kernel's has that id.
+    trail::follow_reading(c_int::MAX, unrecorded::elapsed(Source::Job))
 }
 
 /// The kernel's count of processor time.
@@ -124,7 +126,8 @@ fn read(clock: c_int, grain: Duration) -> Option<Duration> {
 fn read_from(place: Place, clock: c_int, grain: Duration) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
     let recorded = if_recorded(|session| session.read_clock_from(place, source, zero, grain));
-    Some(zero + recorded.or_else(|| unrecorded::read(source))?)
+    let follow = |now| if source.is_elapsed_time() { trail::follow_reading(clock, now) } else { now };
+    recorded.map(|now| zero + now).or_else(|| Some(follow(zero + unrecorded::read(source)?)))
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
@@ -134,7 +137,8 @@ fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
 }
 
 fn calendar(grain: Duration) -> Duration {
-    read(libc::CLOCK_REALTIME, grain).unwrap_or_else(|| machine_clock(ClockId::Realtime))
+    read(libc::CLOCK_REALTIME, grain)
+        .unwrap_or_else(|| trail::follow_reading(libc::CLOCK_REALTIME, machine_clock(ClockId::Realtime)))
 }
 
 #[cfg(test)]

@@ -74,6 +74,8 @@ fn arguments(number: i64) -> Option<&'static [Argument]> {
         SYS_setxattr | SYS_lsetxattr => &[Path, Text, In(0)],
         SYS_utimensat => &[File, Path, In(32)],
         SYS_fstat => &[File, STATUS],
+        SYS_fstatfs => &[File, SYSTEM],
+        SYS_getcwd => &[Out(0)],
         SYS_getdents64 | SYS_flistxattr => &[File, Out(0)],
         SYS_fgetxattr => &[File, Text, Out(0)],
         SYS_fsetxattr => &[File, Text, In(0)],
@@ -128,7 +130,7 @@ impl Mirror {
             };
             call.args[index] = buffers.push_mut((index, bytes)).1.as_mut_ptr() as usize;
         }
-        if arguments.contains(&Path) || call.number == SYS_bind {
+        if arguments.contains(&Path) || matches!(call.number, SYS_bind | SYS_getcwd) {
             crate::outage::patiently(|_| rustix::process::chdir(format!("/proc/{}/cwd", tracee.0))).ok()?;
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(tracee.status("Umask:", 8)?));
         }
@@ -195,6 +197,9 @@ pub fn judge(
     let has_file = |argument| has_file(tracee, call.int(argument));
     let pass_if = |is_harmless: bool| is_harmless.then_some(Verdict::Pass);
     let answer = || Mirror::of(tracee, call)?.answer(tracee, call);
+    if trail::asks_the_time_or_after_others(call, is_traced) && trail::is_repeating() {
+        trail::halt_for_look();
+    }
     match call.number {
         SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_write | SYS_pwrite64 | SYS_writev
         | SYS_pwritev => {
@@ -221,12 +226,17 @@ pub fn judge(
             pass_if(matches!(call.int(1), F_DUPFD..=F_SETFL | F_DUPFD_CLOEXEC | F_GETPIPE_SZ | F_SETPIPE_SZ))
         }
         SYS_ioctl if call.args[1] as u64 == FICLONE => answer(),
+        SYS_ioctl if call.int(1) == FIONREAD as i32 && has_file(0) && trail::is_repeating() => {
+            trail::halt_for_look()
+        }
         SYS_ioctl => pass_if(trail::judge(call) == Ok(None)),
         SYS_sendfile if has_file(0) => has_file(1).then(answer)?,
         SYS_copy_file_range if has_file(2) => answer(),
         SYS_splice => pass_if(!has_file(2)),
         SYS_sendfile | SYS_copy_file_range | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_close_range | SYS_fchdir
-        | SYS_getcwd | SYS_fstatfs | SYS_fadvise64 | SYS_readahead => Some(Verdict::Pass),
+        | SYS_fadvise64 | SYS_readahead => Some(Verdict::Pass),
+        // The tracer may be unable to enter its directory.
+        SYS_getcwd => answer().or(Some(Verdict::Pass)),
         SYS_getdents64
             if crate::script::link(tracee.0 as u32, &format!("fd/{}", call.int(0))) == b"/proc" =>
         {
@@ -320,6 +330,12 @@ fn judge_path(
             || whole.starts_with(b"/proc/") || whole.starts_with(b"/dev/fd/"),
             |fd| has_file(tracee, fd),
         );
+        let has_file = |fd| has_file(tracee, fd);
+        if trail::is_repeating()
+            && (named.is_some_and(has_file) || !trail::is_steady(&whole, tracee.0, has_file))
+        {
+            trail::halt_for_look();
+        }
         return match flags {
             Some(flags) if is_through_file => (flags & (O_CREAT | O_TRUNC) == 0).then_some(Verdict::Pass),
             Some(_) if named.is_none() => mirror.pass_behind_fence(board),
@@ -343,7 +359,7 @@ fn judge_path(
     let mode = call.args[if call.number == SYS_creat { 1 } else { place.argument + 2 }] as u32
         & !tracee.status("Umask:", 8)?;
     (flags & O_CREAT == 0 || mode & 0o600 == 0o600).then_some(())?;
-    let is_repeat = trail::is_behind(board);
+    let is_repeat = trail::is_repeating();
     let opened = match make(mirror.call) {
         failure @ ..0 => return Some(Verdict::Answer(failure)),
         fd => Descriptor(fd as i32),

@@ -91,6 +91,26 @@ impl Tracee {
         )
     }
 
+    /// Call as it comes out of `exec`. It then reads every clock by a system call.
+    pub fn hide_vdso(self) -> Option<()> {
+        const WORD: usize = size_of::<usize>();
+        let (mut at, word) = (0usize, |at| self.words(at, 1)?.pop());
+        self.request(PTRACE_PEEKUSER, RSP as usize * WORD, &raw mut at as usize);
+        // The count of arguments, and then those and the environment, each with a null pointer after it.
+        at += (word(at)? + 2) * WORD;
+        while word(at)? != 0 {
+            at += WORD;
+        }
+        for at in (at + WORD..).step_by(2 * WORD) {
+            match word(at)? as c_ulong {
+                AT_NULL => break,
+                AT_SYSINFO_EHDR => return self.write(at, &AT_IGNORE.to_ne_bytes()),
+                _ => {}
+            }
+        }
+        Some(())
+    }
+
     /// With its zero. The next page may not be there.
     pub fn string(self, address: usize) -> Option<Vec<u8>> {
         let mut string = Vec::new();

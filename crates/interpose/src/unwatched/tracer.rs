@@ -8,6 +8,7 @@
 use super::proxy::{self, Verdict};
 use super::tracee::Tracee;
 use crate::children::without_signals;
+use crate::files::trail;
 use crate::syscall::{Syscall, borrow, raw};
 use libc::*;
 use regrow_shm::{Board, fd};
@@ -193,6 +194,10 @@ impl Tracer {
                     // Behind a script this may be the rank, whose parent no checkpoint can bring back.
                     (Stage::Tracing, Some(Verdict::Release)) => self.give_up(),
                     _ => {}
+                }
+                // It would read the date there unseen.
+                if request != PTRACE_DETACH && self.stage == Stage::Tracing && trail::is_repeating() {
+                    tracee.hide_vdso().unwrap_or_else(|| trail::halt_for_look());
                 }
             }
             (SIGSTOP | SIGTSTP | SIGTTIN | SIGTTOU, PTRACE_EVENT_STOP) => request = PTRACE_LISTEN,

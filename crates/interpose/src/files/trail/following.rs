@@ -2,6 +2,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+use super::present;
 use super::step::{Answer, Kind, Stamp, Step, glance, source, stamp};
 use super::tape::{Deed, Former, NAP, Tape, Word};
 use crate::children::without_signals;
@@ -34,30 +35,68 @@ pub fn is_covered() -> bool {
     WITHIN.get() == Some(Kind::Change)
 }
 
+/// Calls `action` with the trail and this process's family, if that has it.
+fn in_trail<T>(action: impl FnOnce(&Tape, u64) -> Option<T>) -> Option<T> {
+    let board = Board(borrow(fd::LENT_BOARD));
+    let family = (is_child() && WITHIN.get().is_none()).then(own_family)?.ok()?;
+    (Tape(&board).get(Word::Owner) == family).then_some(())?;
+    WITHIN.set(Some(Kind::Look));
+    let result = action(&Tape(&board), family);
+    WITHIN.set(None);
+    result
+}
+
+/// Whether this process is part of a second run that has yet to ask for a change of the first.
+pub fn is_repeating() -> bool {
+    in_trail(|tape, _| tape.is_behind().then_some(())).is_some()
+}
+
 /// Comes first for each call. The result is the call's, if it has been dealt with.
 #[inline(never)]
 pub fn follow(call: Syscall) -> Option<Returned> {
-    let (board, family) = match () {
-        () if is_child() => (Board(borrow(fd::LENT_BOARD)), None),
-        () if crate::script::is_watched() && !crate::threads::is_rank() => {
-            (Board(borrow(fd::BOARD)), Some(super::SCRIPT))
-        }
-        () => return None,
-    };
-    let uses_file = place_of(call).is_some() || takes_descriptor(call) || call.number == SYS_execve;
-    let tape = Tape(&board);
-    let family = (uses_file && WITHIN.get().is_none()).then(|| family.or_else(|| own_family().ok()))??;
-    (tape.get(Word::Owner) == family).then_some(())?;
-    WITHIN.set(Some(Kind::Look));
-    let result = Step::of(call, || tape.get(Word::Device)).and_then(|step| {
-        let result = repeat(&tape, &step).unwrap_or_else(|| note(&tape, &step, family));
+    let uses_file = || place_of(call).is_some() || takes_descriptor(call) || call.number == SYS_execve;
+    (is_child() && (uses_file() || present::asks_the_time_or_after_others(call, |_| false))).then_some(())?;
+    in_trail(|tape, family| {
+        let step = match call.number {
+            SYS_clock_gettime => (call.execute() == 0).then(|| Step::reading(call))?,
+            _ if let Some(step) = Step::of(call, || tape.get(Word::Device)) => step,
+            _ if tape.is_behind() && present::is_seen_by(call) => super::halt_for_look(),
+            _ => return None,
+        };
+        let result = take(tape, &step, family);
         if result >= 0 && step.opening().is_some() {
             tape.note_opened(glance(result as i32, b"").map_or(0, |it| it.stx_ino));
         }
         (step.kind != Kind::Use).then_some(result)
+    })
+}
+
+/// What to show of a clock that has been read with no system call. It must be one that goes on after a move.
+pub fn follow_reading(clock: c_int, now: Duration) -> Duration {
+    let mut time = [now.as_secs(), now.subsec_nanos().into()];
+    let call =
+        Syscall { number: SYS_clock_gettime, args: [clock as usize, &raw mut time as usize, 0, 0, 0, 0] };
+    in_trail(|tape, family| Some(take(tape, &Step::reading(call), family)));
+    Duration::new(time[0], time[1] as u32)
+}
+
+/// Call as a program starts. The loader has opened its libraries unseen, so each counts as a program that is run.
+pub fn follow_libraries() {
+    in_trail(|tape, family| {
+        crate::patch::find_object(|path, _, _| {
+            let name = [path, b"\0"].concat();
+            let call = Syscall { number: SYS_execve, args: [name.as_ptr() as usize, 0, 0, 0, 0, 0] };
+            let step = (path.contains(&b'/') && !crate::code::is_regrows(path)).then(|| Step::of(call, || 0));
+            step.flatten().inspect(|step| _ = take(tape, step, family));
+            None::<()>
+        })
     });
-    WITHIN.set(None);
-    result
+}
+
+fn take(tape: &Tape, step: &Step, family: u64) -> Returned {
+    // A handler's own calls would not be followed.
+    let repeated = tape.is_behind().then(|| without_signals(|| repeat(tape, step)));
+    repeated.flatten().unwrap_or_else(|| note(tape, step, family))
 }
 
 /// Makes the call. A trail that cannot hold it is given up, which leaves every later change to the fence.
@@ -103,7 +142,7 @@ fn note(tape: &Tape, step: &Step, family: u64) -> Returned {
 fn repeat(tape: &Tape, step: &Step) -> Option<Returned> {
     let (mut since, mut place) = (Duration::ZERO, 0);
     while tape.is_behind() {
-        let attempt = || {
+        let mut attempt = || {
             let _turn = tape.await_turn().unwrap_or_else(|_| super::halt_for_difference(tape.0));
             if std::mem::replace(&mut place, tape.get(Word::Next)) != place {
                 since = clock();
@@ -113,11 +152,15 @@ fn repeat(tape: &Tape, step: &Step) -> Option<Returned> {
                 return (waited > PATIENCE.1 && tape.is_behind()).then(|| super::halt_for_difference(tape.0));
             };
             (step.kind != Kind::Change || !is_early || waited > PATIENCE.0).then_some(())?;
+            // A program that has not started this time may have lost a library since.
+            if step.kind == Kind::Change && is_early && tape.has_use_due() {
+                super::halt_for_difference(tape.0);
+            }
             let result = answer(tape, step, at, former).unwrap_or_else(|| super::halt_for_difference(tape.0));
             tape.note_repeated(at);
             Some(result)
         };
-        if let result @ Some(_) = without_signals(attempt) {
+        if let result @ Some(_) = attempt() {
             return result;
         }
         sleep(NAP);

@@ -6,7 +6,7 @@ use crate::files::ask::Filled;
 use crate::files::change::at;
 use crate::files::claims::{Key, key};
 use crate::files::location::Location;
-use crate::files::paths::{filled_by, is_within};
+use crate::files::paths::{components, filled_by, is_within, origin};
 use crate::files::pinned::start_of_last;
 use crate::files::{Place, flags_of, is_in_system, parts, path_of, second_place};
 use crate::route::place_of;
@@ -27,6 +27,8 @@ pub enum Kind {
     Look,
     /// The program is about to use a file's bytes without reading them. The look is at its length and time, before the call.
     Use,
+    /// A clock has been read already, into the call's buffer.
+    Reading,
     Change,
 }
 
@@ -46,6 +48,7 @@ pub struct Answer {
     /// Set if it has to be made again, and must then come to the same.
     pub digest: Option<Key>,
     pub opened: Option<Location>,
+    pub is_use: bool,
 }
 
 /// A file's length, and when it was last changed.
@@ -72,11 +75,20 @@ fn is_followed(path: &[u8]) -> bool {
         && !is_within(path, &[b"/proc", b"/sys", b"/run/systemd", b"/var/cache", b"/sbin", b"/usr/sbin"])
 }
 
-fn is_followed_file(fd: RawFd) -> bool {
+pub fn is_followed_file(fd: RawFd) -> bool {
     let is_file = |it: Statx| matches!(u32::from(it.stx_mode) & S_IFMT, S_IFREG | S_IFDIR);
     fd >= 0
         && glance(fd, b"").is_some_and(is_file)
         && Some(path_of(fd)).is_some_and(|it| is_followed(&it) && !it.starts_with(b"/memfd:"))
+}
+
+/// Whether the path may lead to a file that is followed, however it is spelt.
+fn leads_to_followed(call: Syscall, place: Place) -> bool {
+    match origin(&call, place) {
+        (_, path) if components(path).any(|part| part == b"..") => true,
+        (None | Some(AT_FDCWD), path) => is_followed(path),
+        (Some(fd), _) => is_followed_file(fd),
+    }
 }
 
 /// Such a file is known by its length and time when it is copied.
@@ -120,7 +132,8 @@ fn version(directory: RawFd, path: &[u8]) -> Key {
 fn used(call: &Syscall) -> Option<(RawFd, &[u8])> {
     let open = |fd| is_followed_file(fd).then_some((fd, &[][..]));
     match call.number {
-        SYS_execve => is_followed(call.path(0)).then(|| (AT_FDCWD, call.path(0))),
+        SYS_execve => leads_to_followed(*call, Place { directory: AT_FDCWD, argument: 0 })
+            .then(|| (AT_FDCWD, call.path(0))),
         SYS_mmap if call.int(3) & (MAP_ANONYMOUS | MAP_DENYWRITE) == 0 => open(call.int(4)),
         _ => open(source(*call)?.0),
     }
@@ -131,15 +144,12 @@ fn is_look(call: Syscall) -> bool {
         (Some(place), _) => {
             let is_look = flags_of(call, place)
                 .map_or(filled_by(call, place).is_some(), |it| it & (O_CREAT | O_TRUNC) == 0);
-            (is_look || call.number == SYS_chdir)
-                && match call.path(place.argument) {
-                    path if path.starts_with(b"/") || place.directory == AT_FDCWD => is_followed(path),
-                    _ => is_followed_file(place.directory),
-                }
+            (is_look || call.number == SYS_chdir) && leads_to_followed(call, place)
         }
+        (_, SYS_getcwd) => true,
         (_, SYS_lseek) => call.int(2) >= SEEK_END && is_followed_file(call.int(0)),
         (_, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 | SYS_fstat)
-        | (_, SYS_fgetxattr | SYS_flistxattr | SYS_flock) => is_followed_file(call.int(0)),
+        | (_, SYS_fgetxattr | SYS_flistxattr | SYS_flock | SYS_fstatfs) => is_followed_file(call.int(0)),
         _ => false,
     }
 }
@@ -219,6 +229,7 @@ impl Step {
                 match call.number {
                     SYS_lseek => [call.args[1], call.int(2) as usize],
                     SYS_read | SYS_getdents64 => [call.args[2], 0],
+                    SYS_getcwd => [call.args[1], 0],
                     SYS_pread64 | SYS_preadv | SYS_preadv2 => [call.args[2], call.args[3]],
                     SYS_access => [call.int(1) as usize, 0],
                     SYS_faccessat | SYS_faccessat2 | SYS_statx => [call.int(2) as usize, 0],
@@ -248,18 +259,28 @@ impl Step {
         let inode = |fd| glance(fd, b"").map_or(0, |it| it.stx_ino);
         for place in [place_of(call), second_place(call)].into_iter().flatten() {
             let path = call.path(place.argument);
-            let from = if path.starts_with(b"/") { 0 } else { inode(place.directory) };
+            let from = origin(&call, place).0.map_or(0, inode);
             words.extend([from, xxh3_64(path), flags_of(call, place).unwrap_or(0) as u64]);
         }
         if place_of(call).is_none() {
-            let target = changed_through_descriptor(call).map_or(call.int(0), |it| it.0);
+            let first = if call.number == SYS_getcwd { AT_FDCWD } else { call.int(0) };
+            let target = changed_through_descriptor(call).map_or(first, |it| it.0);
             words.extend([Some(target), source(call).map(|it| it.0)].into_iter().flatten().map(inode));
         }
         if matches!(call.number, SYS_read | SYS_readv | SYS_getdents64) {
             words.extend(rustix::fs::tell(borrow(call.int(0))));
         }
-        // Two programs of a pipeline may make the same call, and get different answers.
-        Some(Step { call, kind, key: key(&(words, rustix::thread::name().unwrap_or_default().as_bytes())) })
+        Some(Step::of_program(call, kind, &words))
+    }
+
+    /// `call` is a `clock_gettime` that has succeeded.
+    pub fn reading(call: Syscall) -> Step {
+        Step::of_program(call, Kind::Reading, &[call.number as u64, call.int(0) as u64])
+    }
+
+    /// Two programs of a pipeline may make the same call, and get different answers.
+    fn of_program(call: Syscall, kind: Kind, words: &[u64]) -> Step {
+        Step { call, kind, key: key(&(words, rustix::thread::name().unwrap_or_default().as_bytes())) }
     }
 
     pub fn opening(&self) -> Option<(Place, i32)> {
@@ -284,6 +305,9 @@ impl Step {
             SYS_read | SYS_pread64 | SYS_getdents64 | SYS_flistxattr => Some(Filled::Counted(1)),
             SYS_fgetxattr => Some(Filled::Counted(2)),
             SYS_fstat => Some(Filled::Whole(1, size_of::<stat>())),
+            SYS_fstatfs => Some(Filled::Whole(1, size_of::<statfs>())),
+            SYS_getcwd => Some(Filled::Counted(0)),
+            SYS_clock_gettime => Some(Filled::Whole(1, size_of::<timespec>())),
             _ => place_of(call).and_then(|place| filled_by(call, place)),
         };
         let (argument, len) = match filled.filter(|_| result >= 0) {
@@ -297,7 +321,8 @@ impl Step {
 
     /// The call has given `result`. `None` if what it has opened cannot be identified.
     pub fn observe(&self, result: Returned) -> Option<Answer> {
-        let (call, mut answer) = (self.call, Answer { result, ..Answer::default() });
+        let (call, mut answer) =
+            (self.call, Answer { result, is_use: self.kind == Kind::Use, ..Answer::default() });
         match call.number {
             _ if self.kind == Kind::Use => answer.digest = used(&call).map(|(fd, path)| version(fd, path)),
             _ if result < 0 => {}

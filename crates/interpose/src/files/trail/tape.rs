@@ -254,6 +254,11 @@ impl Tape<'_> {
         Some((found.0, self.former(found)?, index > 0))
     }
 
+    /// In a turn: whether the predecessor had run or mapped a file before its next change, and this run has not.
+    pub fn has_use_due(&self) -> bool {
+        self.due().any(|it| matches!(self.former(it), Some((_, Some(Answer { is_use: true, .. })))))
+    }
+
     pub fn is_last(&self, at: u64) -> bool {
         at + HEAD + self.words::<3>(at)[2] == self.get(Word::End)
     }
