@@ -93,8 +93,10 @@ fn may_make_code(call: Syscall, place: Option<Place>) -> bool {
 /// Call as an incarnation begins.
 pub fn require_none() {
     if board().is_fenced() {
+        // The file of the start's fence outlasts the checkpoint that has ended it.
+        let start = (!board().has_checkpoint()).then_some(Fence::Start);
         let words =
-            [Fence::LastLines, Fence::Start].into_iter().chain(Fence::AT_RESTART).find_map(fence::standing);
+            [Fence::LastLines].into_iter().chain(start).chain(Fence::AT_RESTART).find_map(fence::standing);
         halt(words.as_deref().unwrap_or(
             "it or its script had done something that cannot be repeated, and this copy of the job directory does not say what",
         ));
