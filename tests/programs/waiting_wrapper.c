@@ -5,6 +5,8 @@
 int main(int argc, char **argv) {
     int status;
     if (argc < 2) return 2;
-    if (fork() == 0) _exit(execv(argv[1], argv + 1));
-    return wait(&status) < 0 || status != 0;
+    int child = fork();
+    if (child == 0) _exit(execv(argv[1], argv + 1));
+    /* It may have an older child, from before its `exec`. */
+    return waitpid(child, &status, 0) < 0 || status != 0;
 }
