@@ -4,7 +4,7 @@
 
 use super::companions::Companions;
 use super::image::{self, REFUSAL};
-use super::sharing::{Command, Named, argument, outlets, pipe_at};
+use super::sharing::{Command, Named, are_distinct, argument, descriptors, outlets, pipe_at};
 use super::waiting::{CROWDED, IMAGE, OUTDATED, digest};
 use super::{board, family, nameless};
 use crate::Session;
@@ -192,11 +192,36 @@ impl Session<'_> {
         if !matches!(self.outside.script, Script::Kept(Err(_))) {
             self.keep_companions();
         }
+        self.follow_offsets();
         if let Script::Kept(Ok(images)) = &mut self.outside.script {
             images.named.iter_mut().for_each(Named::keep_if_deleted);
         }
         if let Script::Kept(Ok(images)) | Script::Lost(images) = &mut self.outside.script {
             images.gone = images.named.iter_mut().find_map(Named::look_for_loss);
+        }
+    }
+
+    /// A script that has been lost has only the spares, which its companions may still move.
+    fn follow_offsets(&mut self) {
+        let (rank, outside) = (crate::threads::real_pid() as u32, &mut *self.outside);
+        let (named, ancestors) = match &mut outside.script {
+            Script::Kept(Ok(images)) if !fence::is_raised(Fence::Trap) => {
+                (&mut images.named, family::ancestors(rank))
+            }
+            Script::Lost(images) => (&mut images.named, Vec::new()),
+            _ => return,
+        };
+        let is_left_out = |&pid: &u32| !outside.companions.has(pid);
+        let left_out = if outside.detached.is_some() { family::beside(true) } else { Vec::new() };
+        let left_out = Vec::from_iter(left_out.into_iter().filter(is_left_out));
+        for named in named {
+            let holder @ (place, fd) = named.holders[0];
+            let spare = outside.companions.spares().iter().find(|it| it.1.contains(&holder));
+            if let Some(at) = spare.map(|it| (rank, it.0)).or(ancestors.get(place).map(|&pid| (pid, fd))) {
+                let shares =
+                    |&pid: &u32| descriptors(pid).any(|fd| are_distinct(at, (pid, fd)) == Some(false));
+                named.follow_offset(at, left_out.iter().any(shares));
+            }
         }
     }
 

@@ -11,14 +11,14 @@ use crate::syscall::{Syscall, borrow};
 use libc::AT_FDCWD;
 use regrow_shm::fd;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FileType, OFlags};
+use rustix::fs::{FileType, OFlags, SeekFrom};
 use std::os::fd::{OwnedFd, RawFd};
 
 const KCMP_FILE: usize = 0;
 
 /// An open file description, or a working directory.
 pub struct Named {
-    /// As it was when the script was captured.
+    /// As it was when the script was captured, but for the offset, which is that of the latest capture.
     pub found: Found,
     /// The rank's number for the description, if it has it too.
     pub own: Option<u64>,
@@ -30,12 +30,32 @@ pub struct Named {
     remains: Option<Kept>,
     /// The rank has been resumed with those.
     is_copy: bool,
+    /// It was written at its end, perhaps by a process that no restore brings back, and that may have gone on since.
+    follows_end: bool,
 }
 
 impl Named {
     fn new(found: Found, own: Option<u64>, (place, pid, fd): (usize, u32, RawFd)) -> Named {
         let link = if fd == AT_FDCWD { format!("/proc/{pid}/cwd") } else { format!("/proc/{pid}/fd/{fd}") };
-        Named { found, own, holders: vec![(place, fd)], link, remains: None, is_copy: false }
+        Named {
+            found,
+            own,
+            holders: vec![(place, fd)],
+            link,
+            remains: None,
+            is_copy: false,
+            follows_end: false,
+        }
+    }
+
+    /// A process beside the rank may have moved the offset, and ended. `at` has the description now.
+    pub(super) fn follow_offset(&mut self, at: (u32, RawFd), has_lost_writer: bool) {
+        let len = rustix::fs::stat(format!("/proc/{}/fd/{}", at.0, at.1)).map(|it| it.st_size as u64);
+        if let Some((flags, offset)) = flags_and_offset(at).filter(|_| self.own.is_none()) {
+            let is_written = flags as i32 & libc::O_ACCMODE == libc::O_WRONLY;
+            self.found.offset = offset;
+            self.follows_end |= has_lost_writer && is_written && len.is_ok_and(|len| len <= offset);
+        }
     }
 
     /// Call at each capture while the script lives.
@@ -195,6 +215,7 @@ impl Session<'_> {
                 "the script that started it had {name} as its working directory, and that cannot be opened \
                  again: {reason}"
             )),
+            Ok(file) if named.follows_end => rustix::fs::seek(&file, SeekFrom::End(0)).ok().map(|_| file),
             opened => opened.ok(),
         }
     }
