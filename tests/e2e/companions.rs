@@ -100,6 +100,87 @@ fn a_failure_halts_the_job_if_a_filter_has_appended_since_the_checkpoint() {
     job.assert_halts(&["runs `cat` beside the rank, and that had changed"]);
 }
 
+/// The fence of the start has had its day, and the filter's is saved as a receipt.
+#[test]
+fn a_halt_for_a_filter_does_not_blame_what_the_wrapper_had_done_at_the_start() {
+    let mut job = behind(r#"mkdir made; "$@" | cat -n | tee -a log | cat"#, "--checkpoint-every 1h");
+    job.wait_for_line("    50\tline 50").wait_for_growth("log").kill_rank(0);
+    job.assert_halts(&["runs `tee` beside the rank, and that had changed"]);
+}
+
+/// The helper shares the wrapper's place in `log`, prints once there is a file `go`, and ends.
+fn beside_a_helper(start: &str, options: &str) -> Job {
+    let helper = "echo 'until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo from the helper' >helper";
+    behind(&format!(r#"{helper}; exec >log; echo first; {start} "$@" >lines; echo last"#), options)
+}
+
+const AROUND_THE_HELPER: &str = "first\nfrom the helper\nlast\n";
+
+fn let_helper_end(job: &mut Job) -> &mut Job {
+    let has_printed =
+        |job: &mut Job| std::fs::read_to_string(job.path("log")).ok().filter(|it| it.contains("helper"));
+    job.tell("go").wait("the helper to print", has_printed);
+    job
+}
+
+#[test]
+fn a_restored_wrapper_writes_on_after_the_lines_of_a_helper_that_has_ended() {
+    for (start, failures_before) in [("sh helper &", 1), ("(sh helper &);", 0)] {
+        let mut job = beside_a_helper(start, OFTEN);
+        for _ in 0..failures_before {
+            after_checkpoints(&mut job).kill_rank(0).wait_for_recovery();
+        }
+        after_checkpoints(let_helper_end(&mut job)).kill_rank(0).wait_for_recovery();
+        assert_eq!(job.stop().read("log"), AROUND_THE_HELPER, "{start}");
+    }
+}
+
+#[test]
+fn a_restored_wrapper_keeps_what_a_trusted_helper_has_written_since_the_checkpoint() {
+    let mut job = beside_a_helper("sh helper &", "--trust helper --checkpoint-every 1h");
+    let_helper_end(job.wait_for_growth("lines")).kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("log"), AROUND_THE_HELPER);
+}
+
+#[test]
+fn the_log_of_tee_has_what_the_wrapper_prints_while_the_program_runs() {
+    let watch = "while kill -0 $! 2>&-; do sleep 0.05; echo look $((++n)); done";
+    let mut job = behind(&format!(r#"exec > >(tee log); "$@" & {watch}"#), "--checkpoint-every 1h");
+    job.wait_for_line("line 1").wait_for_growth("log");
+    let looks = job.stdout().matches("look").count();
+    job.wait_for_line(&format!("look {}", looks + 5));
+    let outcome = job.stop();
+    let sorted = |text: &str| std::collections::BTreeSet::from_iter(text.lines().map(String::from));
+    assert_eq!(sorted(&outcome.read("log")), sorted(&outcome.stdout));
+}
+
+fn logging(last_line: &str) -> Job {
+    behind(&format!(r#"exec > >(tee log); "$@"; {last_line}; echo last"#), "--checkpoint-every 1h")
+}
+
+#[test]
+fn the_log_of_tee_has_what_a_traced_program_prints() {
+    let outcome = logging("env -i /bin/echo traced; env -i cat count").stop();
+    assert!(outcome.stdout.contains("traced"));
+    assert_eq!(outcome.read("log"), outcome.stdout);
+}
+
+#[test]
+fn a_job_does_not_succeed_with_a_log_of_tee_that_lacks_what_an_unwatched_program_has_printed() {
+    logging("env -u LD_PRELOAD /bin/echo unwatched").stop_with_doubt("missing from the log of `tee`");
+    let outcome = logging("env -u LD_PRELOAD /bin/echo unwatched | cat").stop();
+    assert_eq!(outcome.read("log"), outcome.stdout);
+}
+
+#[test]
+#[should_panic(expected = "missing from the log of `tee`")]
+fn known_issue_the_log_of_tee_has_what_an_unwatched_program_prints() {
+    let mut job = logging("env -u LD_PRELOAD /bin/echo unwatched");
+    job.tell("stop");
+    let outcome = job.finish_or_report();
+    assert_eq!(outcome.read("log"), outcome.stdout);
+}
+
 #[test]
 fn a_restored_filter_does_not_write_other_bytes_over_its_log() {
     let script = r#""$@" | while read -r line; do echo "$EPOCHREALTIME $line"; done >log"#;

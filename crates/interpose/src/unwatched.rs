@@ -20,7 +20,7 @@ use crate::undoing::others::{is_child, keep_unseen};
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -88,11 +88,14 @@ pub fn before(board: &Board<BorrowedFd>, call: Syscall) {
         SYS_execve | SYS_execveat => {
             // Without the board the library would be loaded, and do nothing.
             let _ = rustix::io::fcntl_setfd(board.0, rustix::io::FdFlags::empty());
+            let (own, program) = (crate::threads::real_pid() as u32, program_of(call));
             if cannot_be_watched(call) {
-                let program = program_of(call);
                 if !may_be_traced(board, call, &program) || tracer::summon(&program).is_none() {
+                    crate::script::doubt_log(own, &program);
                     note_program(board, &program);
                 }
+            } else if crate::threads::is_rank() && rustix::fs::access(&program[..], Access::EXEC_OK).is_ok() {
+                crate::script::doubt_log(own, &program);
             }
         }
         _ => {}

@@ -31,7 +31,7 @@ pub use family::{link, read, read_at};
 pub use fences::before_change;
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
-pub use tee::take_over_from_tee;
+pub use tee::{doubt_log, log_for, take_over_from_tee};
 pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, withdraw_image};
 
 pub use family::{beside, name as name_of, parent as parent_of};

@@ -4,11 +4,11 @@
 //! and from then on also writes what it prints to the same files, as it would to any of its own.
 //! A process above it that has the pipe too, as in `/usr/bin/time program | tee log`, does likewise, and goes first.
 
-use super::sharing::descriptors;
+use super::sharing::{descriptors, flags_and_offset};
 use super::{board, family};
 use crate::Session;
 use crate::children::pipes;
-use crate::files::{path_of, replace_descriptor};
+use crate::files::{path_of, replace_descriptor, show};
 use crate::route::{Routed, route};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
@@ -64,6 +64,26 @@ fn holding(pid: u32, pipe: &[u8]) -> Vec<RawFd> {
     descriptors(pid).filter(|fd| family::link(pid, &format!("fd/{fd}")) == pipe).collect()
 }
 
+fn has_log(pid: u32) -> bool {
+    flags_and_offset((pid, LOG)).is_some_and(|it| it.0 as i32 & libc::O_APPEND != 0)
+}
+
+/// Where that process of the script has the log, if this is to get what it writes to `fd`.
+pub fn log_for(pid: u32, fd: RawFd) -> Option<RawFd> {
+    (has_log(pid) && family::link(pid, &format!("fd/{fd}")) == path_of(fd::OUTPUTS[0])).then_some(LOG)
+}
+
+/// That process is about to run `program`, or to go on with it, where nothing copies what it prints.
+pub fn doubt_log(pid: u32, program: &[u8]) {
+    let is_logged = |fd| log_for(pid, fd).is_some() || threads::is_rank() && pipes::is_copied_to_logs(fd);
+    if [1, 2].into_iter().any(is_logged) {
+        crate::doubt::note(&format!(
+            "has run {}, whose output is missing from the log of `tee`. Pipe that program's output through `cat`",
+            show(program)
+        ));
+    }
+}
+
 impl Tee {
     /// The one that this process prints to, with the pipe, once only those between it and the rank also have that.
     fn to_relieve() -> Option<(Tee, Vec<u8>)> {
@@ -77,7 +97,7 @@ impl Tee {
         let is_unfit = |&pid: &u32| {
             !holding(pid, &pipe).is_empty()
                 && (tee.files.len() != 1 || !holding(pid, &console).is_empty())
-                && family::link(pid, &format!("fd/{LOG}")).is_empty()
+                && !has_log(pid)
         };
         if line[1..].iter().any(is_unfit) {
             return None;
@@ -130,8 +150,10 @@ pub fn take_over_from_tee() {
         // After `exec > >(tee log); exec program` it is the rank's child.
         let _ = rustix::process::waitpid(Pid::from_raw(tee.pid as i32), WaitOptions::empty());
     }
+    // The script's processes append to it meanwhile.
+    let appends = tee.appends || family::ancestors(threads::real_pid() as u32).into_iter().any(has_log);
     for path in tee.files {
-        let flags = libc::O_WRONLY | libc::O_CLOEXEC | if tee.appends { libc::O_APPEND } else { 0 };
+        let flags = libc::O_WRONLY | libc::O_CLOEXEC | if appends { libc::O_APPEND } else { 0 };
         // SAFETY: the path is a string, and the descriptor is ours. These go through the C library so as to be recorded.
         let log = unsafe {
             let opened = libc::open(path.as_ptr(), flags);

@@ -200,7 +200,14 @@ pub fn judge(
     if trail::asks_the_time_or_after_others(call, is_traced) && trail::is_repeating() {
         trail::halt_for_look();
     }
+    let log_for = |argument| crate::script::log_for(tracee.0 as u32, call.int(argument));
     match call.number {
+        SYS_write | SYS_writev if let Some(log) = log_for(0) => {
+            transfer(tracee, call.with(0, log as usize)).map(|_| Verdict::Pass)
+        }
+        // Their callers then write.
+        SYS_sendfile if log_for(0).is_some() => Some(Verdict::Answer(failure(EINVAL))),
+        SYS_splice if log_for(2).is_some() => Some(Verdict::Answer(failure(EINVAL))),
         SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_write | SYS_pwrite64 | SYS_writev
         | SYS_pwritev => {
             if has_file(0) {

@@ -226,7 +226,10 @@ impl Tracer {
                 Some(verdict) => verdict,
                 // It has been killed, and will make no call.
                 None if tracee.entered_call().is_none() => return,
-                None => return self.give_up(),
+                None => {
+                    crate::script::doubt_log(tracee.0 as u32, &self.program);
+                    return self.give_up();
+                }
             },
             _ => Verdict::Pass,
         };
