@@ -688,6 +688,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A harmless command before `MPI_Init` halted a restart](bugs/harmless-command-before-init.md) | any child raised the fence of the start |
 | [The loading of UCX halted a replay](bugs/probe-of-shared-memory.md) | any `shmat` counted as a channel to other processes |
 | [A failure in `gzip` halted the job](bugs/command-that-had-changed-a-file.md) | a command that had changed a file could not be run again |
+| [A command that was run again saw the present](bugs/second-run-sees-the-present.md) | its clock, and its looks through `/proc`, were later than the changes that it had yet to repeat |
+| [A restored wrapper wrote over its helper's lines](bugs/wrapper-overwrites-its-helpers-lines.md) | its offset was that of its own capture |
+| [The log of `tee` lost lines with no failure](bugs/log-of-tee-loses-lines.md) | the rank wrote at an offset while its script appended, and traced programs were not copied; partly open |
+| [A halt blamed the start for a later deed](bugs/halt-blames-the-start.md) | the file of the start's fence outlasts the first checkpoint |
+| [A test's static wrapper ended before its rank](bugs/test-wrapper-waits-for-any-child.md) | it waited for any child, and had an older one |
 | [A static command spoilt every later recovery](bugs/static-command-spoils-a-recovery.md) | nothing showed what it had done; it is now traced |
 | [Boehm's collector crashed a rank with threads](bugs/collector-scans-regrows-stack.md) | its handler ran on a stack of Regrow's |
 | [AddressSanitizer died at a checkpoint](bugs/sanitizer-dies-at-a-checkpoint.md) | the capture used its `memmove` |

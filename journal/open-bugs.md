@@ -23,10 +23,9 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A passing fault under Intel's Fortran runtime, or a static libgfortran.
 - A machine that loses packets, and an edit to the job's own bytes.
 - Metrics that anyone can read.
-- A command that is run again, and compares its files' times with the clock or looks through `/proc`.
 - An outsider's edit to a carried file, just before its machine is lost.
 - A large pending buffer that replay fills early, and a rank that hangs on a file server or is frozen.
-- The gaps of `doctor`, a launcher that is cut off over ssh, a full stdout, a halt that blames the start, and a resume that is killed in a common log.
+- The gaps of `doctor`, a launcher that is cut off over ssh, a full stdout, and a resume that is killed in a common log.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - An absolute link that is pointed elsewhere.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.

@@ -24,7 +24,7 @@ A command's first change or lock raised a fence, since a second run would repeat
 Why that is safe:
 
 - No change is made twice or taken back, so other processes see what they would of one run that paused.
-- Up to the trail's end the second run has learnt the same of the job's files as the first. Long reads are made again and compared by a digest, and an `open` must find the very file. What else may differ, such as the time, has led to the same changes.
+- Up to the trail's end the second run has learnt the same of the job's files as the first. Long reads are made again and compared by a digest, and an `open` must find the very file. What else may differ [cannot show what has happened since](second-run-sees-the-present.md), and has led to the same changes.
 - What the first run learnt after its last change has had no effect outside it.
 - A change with no result is finished only if it is a write at a known place, and every byte there is already as the write would leave it. On NFS it is then watched as a resume watches a child's call.
 - A change that might have died in a lost machine's cache raises the fence, as does all that is no change to a file.
@@ -39,7 +39,7 @@ Two appends in the job directory for each change, synced on a file server, and a
 
 ## Still open
 
-Process ids, clocks and random numbers are not replayed, so `mktemp`, `sed -i` and `date >>log` halt a second run. So does a failure within a call that appends or changes a name.
+Process ids and random numbers are not replayed, so `mktemp` and `sed -i` halt a second run. So does a failure within a call that appends or changes a name.
 
 ## Test
 
