@@ -100,14 +100,6 @@ fn a_failure_halts_the_job_if_a_filter_has_appended_since_the_checkpoint() {
     job.assert_halts(&["runs `cat` beside the rank, and that had changed"]);
 }
 
-/// The fence of the start has had its day, and the filter's is saved as a receipt.
-#[test]
-fn a_halt_for_a_filter_does_not_blame_what_the_wrapper_had_done_at_the_start() {
-    let mut job = behind(r#"mkdir made; "$@" | cat -n | tee -a log | cat"#, "--checkpoint-every 1h");
-    job.wait_for_line("    50\tline 50").wait_for_growth("log").kill_rank(0);
-    job.assert_halts(&["runs `tee` beside the rank, and that had changed"]);
-}
-
 /// The helper shares the wrapper's place in `log`, prints once there is a file `go`, and ends.
 fn beside_a_helper(start: &str, options: &str) -> Job {
     let helper = "echo 'until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo from the helper' >helper";
@@ -219,20 +211,29 @@ fn a_restored_process_has_no_more_cores_than_it_had() {
     assert_survive_failures(&[&format!(r#"taskset -c {core} {watcher} & "$@"; wait"#)]);
 }
 
-#[test]
-fn a_failure_halts_the_job_if_another_ranks_script_watches_a_companion_by_its_id() {
+fn assert_halts_for_a_watcher(first_line: &str) {
     let script = r#"if [ $PMI_RANK = 0 ]; then sleep 1h & echo id $!; "$@"; kill $!; exit; fi
         (until [ -e go ]; do sleep 0.1; done; while kill -0 $(<id); do : >>watching; sleep 0.1; done) & "$@""#;
     let mut job = Job::init(
         "-n 2 --machines 1 --checkpoint-every 1h",
         &Program::new("numbered_lines.c", "").through("starting.sh"),
     );
-    std::fs::write(job.path("script"), script).unwrap();
+    std::fs::write(job.path("script"), format!("{first_line}\n{script}")).unwrap();
     job.start_nodes(1).attach().wait_for_checkpoints(1).wait_for_line("line 2");
     std::fs::write(job.path("id"), job.stdout().lines().find_map(|it| it.strip_prefix("id ")).unwrap())
         .unwrap();
     job.tell("go").wait_for_file("watching").kill_rank(0).tell("stop");
     job.assert_halts(&["cannot be repeated"]);
+}
+
+#[test]
+fn a_failure_halts_the_job_if_another_ranks_script_watches_a_companion_by_its_id() {
+    assert_halts_for_a_watcher("");
+}
+
+#[test]
+fn a_halt_for_a_companion_does_not_blame_what_the_wrapper_had_done_at_the_start() {
+    assert_halts_for_a_watcher("mkdir -p made");
 }
 
 #[test]
