@@ -15,16 +15,12 @@ One try had the aborting rank's daemon wait for recoveries. An independent test 
 Now the abort is decided first (`control/src/rules/aborts.rs`), and the job ends when every rank has answered (`protocol/src/machine/hosted_rank/aborting.rs`).
 To wait only for ranks that are recovering would miss the likeliest case, in which nobody has noticed the loss yet.
 A restarted rank answers once a console has what its receipts say was printed, or its replay has printed that, or has ended. A rank that has answered gets no lease on new ground.
+It must also have stopped withholding: an independent test of the first version lost a line whose receipt was unsaved, though a later message had left.
 Later aborts are void, no archive is made, and a halt or an interrupt ends the job with the abort's code, or with 1 for 0.
-
-## Still open
-
-An independent test of this fix lost a line whose receipt was not yet saved, though a later message had left. The successor knows nothing of it, and answers at once.
-It would have to answer only once it has stopped withholding, so that an abort waits for every replay that is under way.
 
 ## Cost
 
-An abort takes one more proposal for each rank, as an exit does. With a silent machine it takes the failure timeout and a restore, and a replay only if lines are missing. The roster has one more field.
+An abort takes one more proposal for each rank, as an exit does. With a silent machine it takes the failure timeout and a whole recovery. The roster has one more field.
 
 ## Tests
 

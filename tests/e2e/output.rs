@@ -1,6 +1,7 @@
 //! Each line that a rank prints appears exactly once, whole, and in that rank's order.
 
-use regrow_tests::{Job, Outcome, Program};
+use regrow_tests::{Job, Outcome, Process, Program};
+use rustix::process::Signal;
 use std::time::{Duration, Instant};
 
 const RANKS: usize = 12;
@@ -273,4 +274,23 @@ fn what_a_rank_had_printed_outlives_an_abort_before_its_machine_is_missed() {
     let machine = cluster.wait_for_file("heard").status().ranks[1].machine.clone().unwrap();
     cluster.lose(&[&machine]).tell("abort").attach();
     assert_eq!(cluster.finish_with(3).stdout, "the tide has blown up\n", "the line is lost");
+}
+
+/// The message leaves on a lane while the daemon stands still, so no receipt tells a successor of the line before it.
+#[test]
+fn a_line_with_no_receipt_outlives_the_abort_that_a_later_message_has_caused() {
+    let options = "-n 2 --machines 5 --checkpoint-every 1h --failure-timeout 20s";
+    let mut job = Job::run(options, &Program::new("unsaved_complaint.c", ""));
+    job.wait_for_lanes(1, 2, &Default::default());
+    job.tell("enough").wait_for_file("waiting");
+    let (aborter, machine) = (job.process_of(0), job.status().ranks[1].machine.clone().unwrap());
+    let daemon = job.process_of(1).parent().and_then(Process::find).unwrap();
+    job.kill_machine_after(&machine, |job| {
+        daemon.signal(Signal::STOP);
+        job.tell("gate").comes_within(5, |_| !aborter.is_alive());
+        std::fs::remove_file(job.path("gate")).unwrap();
+    });
+    // Time for the job to end too soon.
+    job.comes_within(4, |job| job.has_ended());
+    assert_eq!(job.tell("gate").end_leg(3)[0], "the tide has blown up\n", "the line is lost");
 }

@@ -269,10 +269,9 @@ fn an_abort_waits_for_a_replay_only_while_that_may_print_what_no_console_has() {
     }
 }
 
-/// A known issue. Its predecessor may have printed a line before those messages, whose receipt was not saved.
+/// Its predecessor may have printed a line before those messages, whose receipt was not saved.
 #[test]
-#[should_panic(expected = "it has answered")]
-fn known_issue_an_abort_waits_for_a_replay_to_repeat_the_messages_that_others_have() {
+fn an_abort_waits_for_a_replay_to_repeat_the_messages_that_others_have() {
     let mut lone = withholding();
     let has_output = Act::Propose(Proposal::HasOutput { incarnation_id: incarnation_id(1) });
     let acts = [lone.decide(|roster| roster.abort = Some((1, 3))), save(&mut lone)];
