@@ -583,7 +583,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A bad link made a survivable loss halt the job](bugs/bad-link-makes-a-loss-halt.md) | checkpoints take no detour |
 | [Replay filled a buffer before the send that asks for its message](bugs/replay-fills-a-buffer-too-early.md) | survivors send far ahead |
 | [A drain stood still behind a replay](bugs/drain-waits-behind-a-replay.md) | a rank was held for its move before it had been compared |
-| [A stopped rank stalled the job for good](bugs/stopped-rank-stalls-the-job.md) | it was only reported |
+| [A stopped rank stalled the job for good](bugs/stopped-rank-stalls-the-job.md) | it is only reported, since a restart halted some jobs |
 | [A stdin that had not come at a stop never came](bugs/late-stdin-never-comes-after-a-resume.md) | only the first launcher could store it |
 | [A resume repeated lines in its own log](bugs/resume-repeats-lines-in-its-own-log.md) | only appends to a launcher's log were noted |
 | [A resume took other files of the right lengths](bugs/resume-goes-by-lengths.md) | each path through the resume had its own checks |

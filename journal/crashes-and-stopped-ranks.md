@@ -60,4 +60,4 @@ The state alone does not tell all. These are real ranks of one job, on Linux 7.3
 All five were on stderr 17.4 s after they were stopped, and a sixth rank that slept was not. NFS and Lustre have not been tried.
 A thread counts only if it has used no CPU time in fifteen looks, so a rank that works through a slow disk does not.
 
-Only a rank that a signal has stopped [is restarted](bugs/stopped-rank-stalls-the-job.md). A debugger or a frozen group is somebody's purpose, and a successor would hang on the same file server.
+No such rank is restarted: [that was tried](bugs/stopped-rank-stalls-the-job.md), and halted jobs. A debugger or a frozen group is somebody's purpose, and a successor would hang on the same file server.

@@ -24,7 +24,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A machine that loses packets, and an edit to the job's own bytes.
 - Metrics that anyone can read.
 - An outsider's edit to a carried file, just before its machine is lost.
-- A large pending buffer that replay fills early, and a rank that hangs on a file server or is frozen.
+- A large pending buffer that replay fills early.
 - The gaps of `doctor`, a launcher that is cut off over ssh, a full stdout, and a resume that is killed in a common log.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - An absolute link that is pointed elsewhere.

@@ -59,10 +59,20 @@ fn known_issue_a_restarted_rank_keeps_an_unrecorded_seed_that_it_has_printed_to_
 }
 
 #[test]
-fn a_rank_that_stays_stopped_is_restarted() {
+#[should_panic(expected = "the job waits for the stopped rank")]
+fn known_issue_a_rank_that_stays_stopped_is_restarted() {
     let mut job = Job::run("-n 2 --machines 5 --wait-for-machines 20s", &Program::new("prefetching.c", ""));
-    job.wait_for_line("ready").expect_restart_of(&[0]).pause_rank(0);
-    job.wait_until("its restart", |status| status.ranks[0].incarnation > 0);
+    job.wait_for_line("ready").pause_rank(0).give_cores_back();
+    let is_restarted = job.comes_within(30, |job| job.status().ranks[0].incarnation > 0);
+    assert!(is_restarted, "the job waits for the stopped rank");
+}
+
+#[test]
+fn a_long_stop_of_a_rank_that_could_not_be_replayed_costs_only_time() {
+    let mut job = Job::run("-n 1 --wait-for-machines 20s", &Program::new("unrecorded_line.c", ""));
+    job.wait_for_line("drawn").pause_rank(0).give_cores_back();
+    job.comes_within(30, |job| job.has_ended());
+    job.resume_rank(0);
     job.stop().assert_passed();
 }
 

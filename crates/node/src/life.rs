@@ -152,7 +152,6 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
         event_loop.run_for_a_tick_or_until(|it| it.view.roster.end.is_some())?;
         holes.tend(&event_loop.view.roster, event_loop.state.clock.now());
         rehearsal.tick(&event_loop.state, &event_loop.view);
-        crate::stops::restart_forgotten(&event_loop.state);
         match (&event_loop.view.standing, &event_loop.view.roster.end, signal.load(Ordering::Relaxed)) {
             (Standing::Drained, ..) => return Ok(Parting::Drained),
             (Standing::Lost, Some(end), _) => return Ok(Parting::Missed(end.clone())),

@@ -1,14 +1,10 @@
 //! Finds ranks that the kernel keeps from running: for a signal, a debugger, a frozen control group or a file system.
 //!
-//! Such a rank stalls every rank that needs it, and its machine goes on answering. It is reported. The evidence is
-//! the state of its threads and not its silence, so a rank that computes or sleeps, for however long, is never taken for one.
-//!
-//! Only one that a signal has stopped is restarted in the end. A debugger or a frozen group is somebody's purpose, and a
-//! successor would hang on the same file server.
+//! Such a rank stalls every rank that needs it, and its machine goes on answering. It is reported and never restarted,
+//! since it may yet go on, and no daemon can know that its replay would not halt the job. The evidence is the state of its
+//! threads and not its silence, so a rank that computes or sleeps, for however long, is never taken for one.
 
-use crate::daemon_state::DaemonState;
 use crate::member::Member;
-use regrow_protocol::machine::Verdict;
 use regrow_protocol::roster::{Proposal, Stop, StoppedBy};
 use regrow_protocol::{IncarnationId, Time};
 use std::collections::BTreeMap;
@@ -35,8 +31,7 @@ type Processes = Vec<(IncarnationId, Vec<u32>)>;
 pub struct StopDetector {
     looks: SyncSender<Processes>,
     next_look: Time,
-    /// Each with how long it has lasted.
-    stopped: Arc<Mutex<BTreeMap<IncarnationId, (Stop, Duration)>>>,
+    stopped: Arc<Mutex<BTreeMap<IncarnationId, Stop>>>,
 }
 
 impl StopDetector {
@@ -57,9 +52,7 @@ impl StopDetector {
                 }
                 let found = watches
                     .iter()
-                    .filter_map(|(&incarnation_id, watch)| {
-                        Some((incarnation_id, (watch.stop?, watch.duration())))
-                    })
+                    .filter_map(|(&incarnation_id, watch)| Some((incarnation_id, watch.stop?)))
                     .collect();
                 *stopped.lock().unwrap_or_else(PoisonError::into_inner) = found;
             }
@@ -76,30 +69,7 @@ impl StopDetector {
     }
 
     pub fn stop_of(&self, incarnation_id: IncarnationId) -> Option<Stop> {
-        self.timed_stop_of(incarnation_id).map(|(stop, _)| stop)
-    }
-
-    fn timed_stop_of(&self, incarnation_id: IncarnationId) -> Option<(Stop, Duration)> {
         self.stopped.lock().unwrap_or_else(PoisonError::into_inner).get(&incarnation_id).copied()
-    }
-}
-
-/// Kills the ranks that a signal has kept stopped for `--wait-for-machines`. It spares any whose restart is known to cost
-/// the job a halt or a doubt, since `SIGCONT` may yet come.
-pub fn restart_forgotten(state: &DaemonState) {
-    let job = state.job.description();
-    for rank in state.rank_processes.values() {
-        if let Some((Stop { pid, by: StoppedBy::Signal }, lasted)) =
-            state.stops.timed_stop_of(rank.incarnation_id)
-            && pid == rank.pid()
-            && lasted >= job.wait_for_machines
-            && job.protection
-            && matches!(rank.worst_verdict, Verdict::Sound | Verdict::Rooted(_))
-            && !rank.board.has_standing_passing_fence()
-            && !state.roster.marks.contains_key(&state.me)
-        {
-            rank.strike();
-        }
     }
 }
 
@@ -117,14 +87,9 @@ struct Watch {
     /// At how many looks in a row each has been found so, by what, and whether it was at the last.
     held: BTreeMap<HeldThread, (u32, Stop, bool)>,
     stop: Option<Stop>,
-    looks_since_found: u32,
 }
 
 impl Watch {
-    fn duration(&self) -> Duration {
-        LOOK_EVERY * self.looks_since_found + Stop::NOTICED_AFTER
-    }
-
     /// Says whether `stop` has changed.
     fn look(&mut self, held: impl IntoIterator<Item = (HeldThread, Stop)>) -> bool {
         let (mut earlier, mut found) = (std::mem::take(&mut self.held), None);
@@ -139,8 +104,6 @@ impl Watch {
         for &(looks, stop, _) in self.held.values() {
             found = found.or((looks >= LOOKS_UNTIL_STOPPED).then_some(stop));
         }
-        self.looks_since_found =
-            if found.is_some() && found == self.stop { self.looks_since_found + 1 } else { 0 };
         std::mem::replace(&mut self.stop, found) != found
     }
 }
