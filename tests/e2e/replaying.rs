@@ -95,8 +95,30 @@ fn known_issue_a_recovered_rank_acknowledges_a_synchronous_send_though_all_its_s
 }
 
 #[test]
+fn replay_fills_no_large_buffer_before_the_send_that_asks_for_its_message() {
+    let mut job =
+        Job::run("-n 3 --machines 5 --checkpoint-every 1h", &Program::new("prefetching_much.c", ""));
+    job.wait_for_line("ready").kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn replay_fills_no_buffer_before_the_send_that_asks_for_its_message() {
     let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("prefetching.c", ""));
     job.wait_for_line("ready").kill_rank(1).wait_for_recovery();
     job.stop().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "it waits for the other's replay")]
+fn known_issue_a_recovered_rank_answers_a_survivor_while_one_that_failed_with_it_still_replays() {
+    let mut job = Job::run("-n 3 --machines 5 --checkpoint-every 1h", &Program::new("slow_partner.c", ""));
+    job.tell("gate").wait_for_line("ready");
+    std::fs::remove_file(job.path("gate")).unwrap();
+    job.kill_machines(&["m1", "m2"]);
+    job.wait_to_see("the restarts", |status| status.ranks[1..].iter().all(|rank| rank.incarnation > 0));
+    let has_answered = job.tell("ask").comes_within(5, |job| job.stdout().contains("answered"));
+    job.tell("gate");
+    job.finish().assert_passed();
+    assert!(has_answered, "it waits for the other's replay");
 }

@@ -1,6 +1,7 @@
 //! What a rank keeps is bounded, and what it takes or needs is told to its daemon.
 
 use crate::solo::{ANY, Solo, UNEXPECTED_LIMIT, from, message, probe};
+use regrow_protocol::forecast::Outcomes;
 use regrow_protocol::rank::{Report, Stall};
 
 #[test]
@@ -63,4 +64,59 @@ fn a_rank_needs_nothing_of_a_message_that_is_all_in_its_inbox() {
     message(5000).chunks(1000).for_each(|piece| _ = rank.hear(1, piece));
     rank.receive(ANY);
     assert!(!rank.link.reports.iter().any(|report| matches!(report, Report::Needs { .. })));
+}
+
+/// A successor that has posted a receive for source 1, and waits for source 2, while so many bytes of that message come.
+fn replay_beside_a_long_message(len: usize) -> Solo {
+    let mut first = Solo::plain();
+    first.post(from(1));
+    first.hear_from([2]);
+    first.receive(from(2));
+
+    let mut rank = first.successor();
+    rank.post(from(1));
+    message(10 * UNEXPECTED_LIMIT)[..len].chunks(10_000).for_each(|piece| _ = rank.hear(1, piece));
+    let request = rank.post(from(2));
+    assert_eq!(rank.wait(request), Err(Stall::Pending));
+    rank
+}
+
+#[test]
+fn replay_keeps_back_a_long_message_that_it_does_not_need_yet_and_throttles_its_source() {
+    let rank = replay_beside_a_long_message(3 * UNEXPECTED_LIMIT);
+    assert_eq!([Report::Throttle(1), Report::Unthrottle(1)].map(|it| rank.times_reported(it)), [1, 0]);
+    assert_eq!(rank.bytes_in_buffers(), 0);
+}
+
+#[test]
+fn replay_keeps_back_only_so_much_of_a_source_that_sends_on() {
+    let rank = replay_beside_a_long_message(5 * UNEXPECTED_LIMIT);
+    assert_eq!(rank.times_reported(Report::Unthrottle(1)), 1);
+}
+
+/// A known issue. To keep more back could take all the memory of a program that keeps MPI's rules.
+#[test]
+#[should_panic(expected = "the buffer is filled early")]
+fn known_issue_replay_fills_no_buffer_early_for_a_source_that_sends_on() {
+    let rank = replay_beside_a_long_message(5 * UNEXPECTED_LIMIT);
+    assert_eq!(rank.bytes_in_buffers(), 0, "the buffer is filled early");
+}
+
+/// A known issue. The earlier forecast may be false, and that receive would then get the message.
+#[test]
+#[should_panic(expected = "the message is copied")]
+fn known_issue_replay_copies_no_long_message_that_overtakes_the_one_forecast_for_an_earlier_wildcard() {
+    for (sources, complaint) in [([1, 2], "no buffer gets it"), ([2, 1], "the message is copied")] {
+        let mut first = Solo::plain();
+        for source in sources {
+            first.foresee(source);
+            first.post(ANY);
+        }
+        first.forecast(regrow_protocol::ORIGIN, Outcomes::Named { count: 1 });
+        let mut rank = first.successor();
+        let [.., request] = [ANY, ANY, from(3)].map(|pattern| rank.post(pattern));
+        message(10 * UNEXPECTED_LIMIT).chunks(10_000).for_each(|piece| _ = rank.hear(1, piece));
+        assert_eq!(rank.wait(request), Err(Stall::Pending));
+        assert!(rank.bytes_in_buffers() > 0, "{complaint}");
+    }
 }

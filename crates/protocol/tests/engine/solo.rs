@@ -8,6 +8,7 @@ use regrow_protocol::rank::{
 };
 use regrow_protocol::receipt::{Call, Outcome, Receipt};
 use regrow_protocol::{Mark, Rank};
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -40,12 +41,14 @@ pub fn probe(pattern: Pattern) -> Query<'static> {
     Query { probe: Some(pattern), ..test_any(&[]) }
 }
 
-/// A buffer that keeps no bytes, and whose copies can be counted.
+/// A buffer that only counts its bytes, and whose copies can be counted.
 #[derive(Clone, Debug, Default)]
-pub struct Counted(Rc<()>);
+pub struct Counted(Rc<Cell<usize>>);
 
 impl Buffer for Counted {
-    fn write(&mut self, _: u64, _: &[u8]) {}
+    fn write(&mut self, _: u64, bytes: &[u8]) {
+        self.0.update(|count| count + bytes.len());
+    }
 }
 
 #[derive(Clone, Default)]
@@ -142,6 +145,10 @@ impl Solo {
 
     pub fn buffers_in_use(&self) -> usize {
         Rc::strong_count(&self.buffer.0) - 1
+    }
+
+    pub fn bytes_in_buffers(&self) -> usize {
+        self.buffer.0.get()
     }
 
     // What others do.

@@ -336,6 +336,9 @@ impl<B: Buffer> Engine<B> {
             self.mailbox.note_rest_is_new(source);
         }
         self.report_matches(port);
+        if self.mailbox.keeps_too_much_back() {
+            self.mailbox.fill_destinations(source);
+        }
         if self.mailbox.unexpected_bytes > self.unexpected_limit
             && !self.awaits(source, probe)
             && (self.replay.is_none() || self.mailbox.is_far_ahead(source, self.unexpected_limit))

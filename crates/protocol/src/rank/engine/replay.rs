@@ -291,6 +291,9 @@ impl<B: Buffer> Engine<B> {
         port: &mut impl Port,
         request: Option<Request>,
     ) -> Result<(), Stall> {
+        if let Some(source) = self.needed_source(request) {
+            self.mailbox.fill_destinations(source);
+        }
         let taken = self.take_or_stall(port, None);
         if taken == Err(Stall::Pending)
             && let Some(arriving @ (source, end)) = request.and_then(|it| self.mailbox.arriving(it))
@@ -298,8 +301,9 @@ impl<B: Buffer> Engine<B> {
         {
             port.report(Report::Needs { source, end });
         }
-        let (Err(Stall::Pending), Some(replay)) = (taken, &mut self.replay) else { return taken };
-        let Some(source) = replay.needs.or_else(|| self.mailbox.requests.peer(request?)) else {
+        let (Err(Stall::Pending), Some(source), Some(replay)) =
+            (taken, self.needed_source(request), &mut self.replay)
+        else {
             return taken;
         };
         let wait = (source, self.mailbox.taken_from(source));
@@ -309,6 +313,12 @@ impl<B: Buffer> Engine<B> {
             port.report(Report::Awaiting { source, taken: wait.1 });
         }
         taken
+    }
+
+    /// In replay, the source without more of whose stream the call that waits for `request` cannot end.
+    #[inline]
+    fn needed_source(&self, request: Option<Request>) -> Option<Rank> {
+        self.replay.as_ref()?.needs.or_else(|| self.mailbox.requests.peer(request?))
     }
 
     pub(super) fn break_new_ground(&mut self, port: &mut impl Port) {

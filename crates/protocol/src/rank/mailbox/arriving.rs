@@ -71,12 +71,17 @@ impl<B: Buffer> Mailbox<B> {
                         None => {
                             let message = peer.unexpected.back_mut().expect("a payload has a message");
                             match message.destined.map(|request| self.requests.get_mut(request)) {
-                                Some(State::Posted { buffer, .. }) => buffer.write(*filled, part),
-                                Some(_) => unreachable!("a destined receive takes no other message"),
-                                None => {
+                                Some(State::Posted { buffer, .. })
+                                    if !self.kept_back.contains(&(source, message.sequence)) =>
+                                {
+                                    buffer.write(*filled, part)
+                                }
+                                None | Some(State::Posted { .. }) => {
                                     message.payload.extend_from_slice(part);
                                     self.unexpected_bytes += part.len();
+                                    self.kept_back_bytes += message.destined.map_or(0, |_| part.len());
                                 }
+                                Some(_) => unreachable!("a destined receive takes no other message"),
                             }
                         }
                     }
@@ -148,6 +153,9 @@ impl<B: Buffer> Mailbox<B> {
                 payload: Vec::with_capacity(destined.map_or(envelope.len.min(MOST_RESERVED), |_| 0) as usize),
             });
             self.unexpected_bytes += OVERHEAD;
+            if destined.is_some() {
+                self.kept_back.insert((source, sequence));
+            }
             self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! Finds the receive for a message that arrives in replay, so that its bytes need no second copy.
 //!
 //! The match itself is [repeated](super::replay) only when it is needed. Until then the message is *destined* for that receive, whose
-//! buffer has its bytes. That cannot be taken back, so it is done only where the receipts and MPI's rules of order leave no choice.
+//! buffer may get its bytes. That cannot be taken back, so it is done only where the receipts and MPI's rules of order leave no choice.
 //! A wildcard that has no receipt may be given any source that its forecast allows, and then keeps that on new ground too.
 //!
-//! It is also done only where the copies would be too large. Survivors send far ahead, so the buffer may get its bytes before the
-//! send that asks for them. MPI allows that, but a program may still be reading it.
+//! It is also done only where the copies would be too large. Survivors send far ahead, so the bytes may come before the send that
+//! asks for them. MPI allows the buffer to get them then, but a program may still be reading it. So they are *kept back*, and count
+//! towards their source's throttle, until the rank waits for more of that stream. A predecessor that ended this wait had them too.
 
 use super::{Cursor, Mailbox, Unexpected, peer};
 use crate::Rank;
@@ -15,6 +16,9 @@ use crate::rank::requests::State;
 use crate::rank::{Buffer, Pattern, Request};
 use crate::receipt::{Outcome, Receipt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// Throttles keep what is kept back below this many times the limit on copies, unless they yield to a full log or a synchronous send.
+const MOST_KEPT_BACK: usize = 4;
 
 /// What the receipts that are to be replayed say of receives, by their numbers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -140,10 +144,33 @@ impl<B: Buffer> Mailbox<B> {
             return;
         };
         message.destined = self.destine(source, message.envelope);
-        if let Some(State::Posted { buffer, .. }) = message.destined.map(|it| self.requests.get_mut(it)) {
-            self.unexpected_bytes -= message.payload.len();
-            buffer.write(0, &std::mem::take(&mut message.payload));
+        if message.destined.is_some() {
+            self.kept_back.insert((source, message.sequence));
+            self.kept_back_bytes += message.payload.len();
         }
         peer(&mut self.peers, source).unexpected.push_back(message);
+    }
+
+    /// Puts what is kept back of this source's messages in their buffers, where the rest of them then goes too.
+    pub fn fill_destinations(&mut self, source: Rank) {
+        for (_, sequence) in self.kept_back.extract_if((source, 0)..=(source, u64::MAX), |_| true) {
+            let unexpected = &mut peer(&mut self.peers, source).unexpected;
+            let place = unexpected.binary_search_by_key(&sequence, |message| message.sequence);
+            let message = &mut unexpected[place.expect("what is kept back has no match yet")];
+            let Some(State::Posted { buffer, .. }) = message.destined.map(|it| self.requests.get_mut(it))
+            else {
+                unreachable!("a destined receive takes no other message")
+            };
+            let payload = std::mem::take(&mut message.payload);
+            buffer.write(0, &payload);
+            self.unexpected_bytes -= payload.len();
+            self.kept_back_bytes -= payload.len();
+        }
+    }
+
+    /// Beyond this, a program that keeps MPI's rules might run out of memory for the sake of one that does not.
+    #[inline]
+    pub fn keeps_too_much_back(&self) -> bool {
+        self.kept_back_bytes / MOST_KEPT_BACK > self.most_copied
     }
 }

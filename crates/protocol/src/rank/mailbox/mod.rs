@@ -17,7 +17,7 @@ use super::{Buffer, Pattern, Request, Status};
 use crate::{Mark, ORIGIN, Rank};
 use arriving::{AT_HEADER, Cursor};
 use reach::Reach;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What an unexpected message costs beyond its payload, so that empty ones count too.
 const OVERHEAD: usize = size_of::<Unexpected>();
@@ -28,7 +28,7 @@ struct Unexpected {
     /// A wildcard takes the earliest arrival.
     arrival: i64,
     envelope: Envelope,
-    /// Stays empty if replay has found the receive that is `destined` for it, whose buffer then has the bytes.
+    /// Empty if replay has found the receive that is `destined` for it, and has put the bytes in that buffer.
     payload: Vec<u8>,
     destined: Option<Request>,
     /// Replay has found that no posted receive with a lower number accepts it.
@@ -70,6 +70,9 @@ pub struct Mailbox<B> {
     pub fates: Fates,
     /// The sources that replay has chosen for posted wildcards, by their numbers.
     pinned: BTreeMap<u64, Rank>,
+    /// The destined messages whose bytes are still kept out of their buffers, by source and sequence number.
+    kept_back: BTreeSet<(Rank, u64)>,
+    kept_back_bytes: usize,
     pub unexpected_bytes: usize,
     /// What replay may spend on second copies of messages whose receives are posted.
     most_copied: usize,
@@ -111,6 +114,8 @@ impl<B: Buffer> Mailbox<B> {
             first_new: BTreeMap::new(),
             fates: Fates::default(),
             pinned: BTreeMap::new(),
+            kept_back: BTreeSet::new(),
+            kept_back_bytes: 0,
             unexpected_bytes: 0,
             most_copied,
             deliveries: 0,
@@ -255,6 +260,9 @@ impl<B: Buffer> Mailbox<B> {
         }
         self.by_arrival.remove(&message.arrival);
         self.unexpected_bytes -= OVERHEAD + message.payload.len();
+        if message.destined.is_some() && self.kept_back.remove(&(source, message.sequence)) {
+            self.kept_back_bytes -= message.payload.len();
+        }
         self.drawn_from = Some(source);
         self.bind(request, source, message.sequence, message.envelope, &message.payload);
         if whole {
