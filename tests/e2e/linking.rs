@@ -156,8 +156,35 @@ fn a_program_with_the_address_sanitizer_takes_checkpoints() {
 }
 
 #[test]
+fn a_restored_rank_with_a_sanitizer_that_looks_for_leaks_exits() {
+    for sanitizer in ["-fsanitize=leak", "-fsanitize=address"] {
+        let scratch = tempfile::tempdir().unwrap();
+        let (source, path) = (repository().join("tests/programs/errands.c"), scratch.path().join("program"));
+        succeed(Command::new("mpicc.mpich").args([sanitizer, "-o"]).args([&path, &source]));
+        let mut job = Job::run("-n 1 --checkpoint-every 200ms", &Program { path, args: String::new() });
+        job.wait_for_checkpoints(2).kill_rank(0).wait_for_recovery();
+        job.stop();
+    }
+}
+
+#[test]
 fn a_collector_can_scan_a_thread_that_it_has_stopped_inside_regrow() {
     Job::run("-n 1", &Program::new("collector.c", "")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "the callback is not on the thread's stack")]
+fn known_issue_a_collector_can_scan_the_stack_from_within_a_callback() {
+    let said = Job::run("-n 1", &Program::new("collects_in_callback.c", "")).finish().stdout;
+    assert!(said == "scanned\n", "{said}");
+}
+
+#[test]
+#[should_panic(expected = "it was killed by signal 31")]
+fn known_issue_a_program_runs_under_valgrind() {
+    let args = Program::new("world_size.c", "").path.display().to_string();
+    let job = Job::run("-n 1", &Program { path: "/usr/bin/valgrind".into(), args });
+    assert_eq!(job.finish_or_report().stdout.trim(), "1");
 }
 
 /// That runtime makes all its system calls by instructions of its own.
