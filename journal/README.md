@@ -453,6 +453,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`/proc/self/exe` had other bytes](bugs/own-executable-has-other-bytes.md) | the kept copy names another loader |
 | [A few of thousands of ranks could not start](bugs/kept-program-is-busy.md) | a kept copy was still open for writing |
 | [A restarted rank lost settings of its process](bugs/restart-loses-settings.md) | `taskset`, `mlockall`, its CPU's number and `AT_RANDOM` |
+| [LeakSanitizer hung a restored rank as it exited](bugs/leak-sanitizer-hangs-after-a-restore.md) | its tracer saw the real id |
+| [Valgrind fails as it starts](bugs/valgrind-fails-as-it-starts.md) | open: the kernel traps Valgrind's own calls |
 | [AddressSanitizer did not start](bugs/address-sanitizer-does-not-start.md) | it wants to be the first library |
 | [`mpi_f08` sent other components from a pointer](bugs/f08-drops-a-pointers-span.md) | a component was taken for the size of a block |
 | [A thousand open files halted every restore](bugs/thousand-open-files-halt-every-restore.md) | Regrow's own `close` was taken for a handler's |
@@ -667,6 +669,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Nothing checked `JOB/reads`](bugs/damaged-kept-read-is-not-noticed.md) | only replay read it back |
 | [One bad link rolled healthy ranks back](bugs/healthy-machine-is-rolled-back-for-a-bad-link.md) | payloads had only one path |
 | [A recovery waited for any paused machine](bugs/recovery-waits-for-a-machine-that-it-does-not-need.md) | every recovery made a gather |
+| [Short memory makes one kill halt the job](bugs/short-memory-makes-one-kill-halt-the-job.md) | open: no image fits anywhere |
+| [An unrecorded value that only stderr has shown changes in a recovery](bugs/unrecorded-value-on-stderr.md) | open: it cannot be told from a sound replay |
 | [Small stores make one loss halt the job](bugs/small-stores-make-one-loss-halt-the-job.md) | open: whole tails do not fit |
 | [Daemons outlived a deleted job directory](bugs/daemons-outlive-a-deleted-job-directory.md) | they could not tell it from one that was moved |
 | [Removing a link that led through itself never returned](bugs/unlink-of-a-looping-link-never-returns.md) | each level of a recursion had its own count of links |

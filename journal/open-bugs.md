@@ -19,21 +19,15 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - An unwatched program in a short outage.
 - An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
-- Threads that print the main thread's timings to a file within a region.
-- A passing fault under Intel's Fortran runtime, or a static libgfortran.
 - A machine that loses packets, and an edit to the job's own bytes.
 - Metrics that anyone can read.
 - An outsider's edit to a carried file, just before its machine is lost.
-- A large pending buffer that replay fills early.
 - The gaps of `doctor`, a launcher that is cut off over ssh, a full stdout, and a resume that is killed in a common log.
-- The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
+- A daemon's growth with each loss.
 - An absolute link that is pointed elsewhere.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
 - A pointer into two or three small records, which needs gfortran 13 or later.
-- The leak sanitizer after a restore, a listing of the rank's own descriptors, and a long here-document. An independent test showed each.
-- Boehm's collector within a callback, or beside a small stack.
-- A stack with only a few KiB left, one whose limit is raised under a finite hard limit, and Valgrind.
+- A listing of the rank's own descriptors, and a long here-document. An independent test showed each.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
-- The wait of ranks that fail together for each other, and a job without `MPI_Finalize` whose ranks have checkpoints of very different ages.
 - What `regrow drain` says of the batch host, and the failures under Slurm that end a job.
 - The loss of a rack that is not named, or is too large.

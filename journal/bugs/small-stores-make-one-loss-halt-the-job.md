@@ -14,7 +14,11 @@ None yet. One attempt set `longest_tails` from the store's room with `--log-memo
 By reading, that wait ends after `--wait-for-machines`, and no round can shorten a tail that its receiver has yet to replay. Two generations of such tails still do not fit.
 
 A second attempt kept each log below `--log-memory`, at the size whose tails the store has room for (`Room::store_share`). The case then passed in 2 of 4 runs. With half that size it passed in none of 8.
-Those runs shared four cores. So the size of the logs is not all of the cause, and that change was dropped too. What fills the stores then was not looked at.
+Those runs shared four cores. So the size of the logs is not all of the cause, and that change was dropped too.
+
+The stores were then listed in one run that halted. Each had about three ranks' durable checkpoints of 4 MiB, and as many from the round that was given up, which left room for one whole copy of 13 MiB with its tails.
+Five of six were full, two of them with such a copy of the same rank, and nothing changed until the halt. To delete the failed round's copies would free about 12 MiB in each.
+But three whole copies and the older ones that they replace take 51 MiB of 40, so that alone cannot mend it, and it was not built. The manual asks for about 180 MiB here.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 //! Signals that would kill a rank, in programs whose runtime catches them first.
 
-use regrow_tests::{Job, Program, shared_library, succeed};
+use regrow_tests::{Job, Program, repository, shared_library, succeed};
 use rustix::process::Signal;
 use std::process::Command;
 
@@ -33,11 +33,25 @@ fn a_fortran_rank_is_restarted_though_its_runtime_would_print_a_backtrace() {
 
 #[test]
 fn a_fortran_rank_survives_a_fault_that_the_processor_raises_once() {
-    let mut job = Job::run(OPTIONS, &Program::new("passing_fault.f90", ""));
+    outlast_passing_fault(&Program::new("passing_fault.f90", ""));
+}
+
+#[test]
+#[should_panic(expected = "its replay diverged")]
+fn known_issue_a_rank_with_a_static_libgfortran_survives_a_fault_that_the_processor_raises_once() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (source, path) =
+        (repository().join("tests/programs/passing_fault.f90"), scratch.path().join("program"));
+    succeed(Command::new("mpifort.mpich").args(["-static-libgfortran", "-o"]).args([&path, &source]));
+    outlast_passing_fault(&Program { path, args: String::new() });
+}
+
+fn outlast_passing_fault(program: &Program) {
+    let mut job = Job::run(OPTIONS, program);
     let pid = job.wait_for_line("ready").expect_restart_of(&[0]).process_of(0).pid.to_string();
     succeed(Command::new("renice").args(["-n", "19", "-p", &pid]));
     job.wait("the restart", |job| job.stderr().contains("restarting rank 0").then_some(()));
-    assert_eq!(job.stop().stdout, "ready\nfinished\n");
+    assert_eq!(job.stop_or_report().stdout, "ready\nfinished\n");
 }
 
 #[test]

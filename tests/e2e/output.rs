@@ -281,7 +281,7 @@ fn what_a_rank_had_printed_outlives_an_abort_before_its_machine_is_missed() {
 fn a_line_with_no_receipt_outlives_the_abort_that_a_later_message_has_caused() {
     let options = "-n 2 --machines 5 --checkpoint-every 1h --failure-timeout 20s";
     let mut job = Job::run(options, &Program::new("unsaved_complaint.c", ""));
-    job.wait_for_lanes(1, 2, &Default::default());
+    job.wait_for_lanes(0, 1, &Default::default());
     job.tell("enough").wait_for_file("waiting");
     let (aborter, machine) = (job.process_of(0), job.status().ranks[1].machine.clone().unwrap());
     let daemon = job.process_of(1).parent().and_then(Process::find).unwrap();

@@ -96,3 +96,11 @@ fn a_thread_that_is_cancelled_as_it_prints_keeps_no_other_from_the_file() {
 fn keeping_the_order_leaves_nothing_on_the_main_threads_stack() {
     killed_once("leavings").stop();
 }
+
+#[test]
+#[should_panic(expected = "log differs from the first time")]
+fn known_issue_threads_that_print_the_main_ones_timings_within_a_region_survive_a_failure() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("logged_timings.c", ""));
+    job.wait_for_line("ready").kill_rank(0).tell("stop");
+    job.finish_or_report().assert_passed();
+}

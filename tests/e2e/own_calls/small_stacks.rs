@@ -34,3 +34,18 @@ fn a_program_can_use_the_stack_whose_limit_it_has_raised_itself() {
     assert!(!job.has_warned_of("SIGSEGV"), "it has run out of stack");
     assert_eq!(job.finish().stdout, "sum 26214400\n");
 }
+
+#[test]
+#[should_panic(expected = "the stack is overrun")]
+fn known_issue_a_thread_can_write_a_file_with_one_kib_of_its_stack_left() {
+    let said = Job::run("-n 1", &Program::new("tiny_stack.c", "")).finish().stdout;
+    assert!(said == "kept\n", "{said}");
+}
+
+#[test]
+#[should_panic(expected = "was killed by SIGSEGV")]
+fn known_issue_an_unprotected_program_can_use_the_stack_whose_limit_it_has_raised_itself() {
+    let program = Program::new("raises_stack.c", "").through("usual_stack.sh");
+    let job = Job::run("-n 1 --protection off", &program);
+    assert_eq!(job.finish_or_report().stdout, "sum 26214400\n");
+}
