@@ -620,6 +620,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A job in `srun --pty` was stopped for a failure that never happened](bugs/slurm-interactive-job-is-stopped.md) | the login node was taken for a failed batch host |
 | [A heterogeneous allocation was refused](bugs/slurm-heterogeneous-job-is-refused.md) | `squeue` gives a line for each component |
 | [No lost node came back after an upgrade](bugs/slurm-node-stays-out-after-an-upgrade.md) | the launcher asked again where it was installed |
+| [A background process that showed no parent was passed over](bugs/hidden-process-is-passed-over.md) | it was taken to have ended |
 | [Tests that failed by chance](bugs/tests-that-failed-by-chance.md) | ignored signals, an unsaved receipt, and a delay that was too short |
 | [Timers in a dynamic OpenMP loop read zero after a recovery](bugs/openmp-timers-read-zero-after-a-recovery.md) | the clock stood still through readings that replay added; what no clock can mend |
 | [A program that sent its cycle counts halted at a failure](bugs/cycle-counter-halts.md) | `rdtsc` was not recorded |

@@ -8,6 +8,8 @@ use crate::script::{beside, link, name_of, parent_of, read};
 use crate::{Outside, Session};
 use regrow_code::unwatched::is_trusted;
 use regrow_shm::Board;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 #[derive(Default)]
 pub struct Background {
@@ -44,10 +46,14 @@ pub fn is_trusted_to_go(pid: u32) -> bool {
 
 /// One of these that is not trusted, if there is any. A trusted one answers for all that it has started.
 fn worst(pids: &[u32]) -> Process {
-    // One without a parent has ended since it was listed, as a monitor's commands do all the time.
-    let tops = pids.iter().filter(|&&pid| parent_of(pid).is_some_and(|parent| !pids.contains(&parent)));
     let unknown = Process { name: "a process".into(), is_trusted: false };
-    tops.map(examine).min_by_key(|it| it.is_trusted).unwrap_or(unknown)
+    tops(pids).map(examine).min_by_key(|it| it.is_trusted).unwrap_or(unknown)
+}
+
+/// Those that no other of them has started. One may have ended since it was listed, as a monitor's commands do all the time.
+fn tops(pids: &[u32]) -> impl Iterator<Item = &u32> {
+    let exists = |pid| Pid::from_raw(pid as i32).is_some_and(|it| test_kill_process(it) != Err(Errno::SRCH));
+    pids.iter().filter(move |&&pid| parent_of(pid).map_or_else(|| exists(pid), |it| !pids.contains(&it)))
 }
 
 impl Background {
@@ -126,5 +132,16 @@ impl Session<'_> {
             Some(_) => return,
         }
         (self.outside.detached, self.outside.children.has_descendants) = (None, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first process shows no parent, like one that `hidepid` hides.
+    #[test]
+    fn a_process_that_shows_no_parent_is_passed_over_only_if_it_has_ended() {
+        assert_eq!(Vec::from_iter(tops(&[1, i32::MAX as u32])), [&1]);
     }
 }
