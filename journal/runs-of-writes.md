@@ -88,7 +88,7 @@ Every change advanced `claims/clock`, with a sync. Safety needs only the two rea
 
 So a run in a shared file costs one more synced write than before. Taking a lock, mapping a file, a checkpoint with either, and the first change to a file that the rank did not make also advance the clock.
 
-One use of ticks needs the opposite: a change to a directory by the job excuses its new time. Within a tick that now goes by calendars, with 2 s allowed on a file server.
+One use of ticks needs the opposite: a change to a directory by the job excuses its new time. Within a tick that now goes by calendars, with [no allowance for their skew](bugs/calendar-ahead-excuses-a-change.md).
 
 These are the requests of `bench/programs/files/requests.c` on NFS 4.2, which `bench/files --requests` runs. MPICH has one machine there, and took 8 for a replaced file with three.
 

@@ -1,7 +1,7 @@
 //! A script that does more than wait while its program runs. The image that the rank has of it is then out of date.
 
 use crate::starts::with_script;
-use regrow_tests::{Job, Process, succeed};
+use regrow_tests::{Job, Outcome, Process, succeed};
 use rustix::process::Signal;
 use std::process::Command;
 
@@ -24,10 +24,12 @@ const TRAPS: [&str; 4] = [
 const THREAD: &str = r#"exec python3 -c 'if True:
     import os, resource, subprocess, sys, threading, time
     def note():
-        while resource.getrlimit(resource.RLIMIT_MSGQUEUE)[0] != 7: time.sleep(0.01)
+        while resource.getrlimit(resource.RLIMIT_MSGQUEUE)[0] != 7:
+            if not threading.main_thread().is_alive(): return print("still waiting", file=open("log", "a"))
+            time.sleep(0.01)
         while not os.path.exists("act"): time.sleep(0.01)
         with open("log", "a") as log: log.write("once\n")
-    threading.Thread(target=note, daemon=True).start()
+    threading.Thread(target=note).start()
     subprocess.call(sys.argv[1:], close_fds=False)' "$@""#;
 
 fn joined(options: &str, script: &str) -> Job {
@@ -101,12 +103,23 @@ fn a_failure_does_not_lose_what_another_thread_of_the_script_has_only_seen() {
     job.assert_halts(&[OUTDATED]);
 }
 
-#[test]
-fn a_resume_that_may_repeat_what_another_thread_of_the_script_has_done_leaves_a_doubt() {
+fn resumed_after_its_thread_has_acted() -> Outcome {
     let mut job = threaded();
     job.stop_with_archive();
     job.resume("");
-    job.stop_with_doubt("an earlier state of its script");
+    job.stop_with_doubt("an earlier state of its script")
+}
+
+#[test]
+fn a_resume_that_may_repeat_what_another_thread_of_the_script_has_done_leaves_a_doubt() {
+    resumed_after_its_thread_has_acted();
+}
+
+/// A thread that did not give up would keep the job from ending.
+#[test]
+#[should_panic(expected = "still waiting")]
+fn known_issue_a_resume_keeps_what_another_thread_of_the_script_has_done() {
+    assert_eq!(resumed_after_its_thread_has_acted().read("log"), "once\n");
 }
 
 #[test]

@@ -194,6 +194,19 @@ fn a_job_that_is_resumed_after_a_halt_and_after_a_power_cut_has_got_past_two_fai
 }
 
 #[test]
+#[should_panic(expected = "in 2 legs")]
+fn known_issue_the_summary_counts_a_leg_that_lost_its_power_before_a_console_saw_it() {
+    let mut job = Job::run("-n 1 --machines 1", &Program::new("idler.c", ""));
+    job.wait_for_checkpoints(0).stop_with_archive();
+    job.regrow("resume job --no-start");
+    job.start_nodes(1).wait_for_recovery();
+    job.cut_all_power().resume("").wait_for_recovery();
+    job.tell("enough");
+    let stderr = job.finish_with(0).stderr;
+    assert!(stderr.contains("in 3 legs"), "{stderr}");
+}
+
+#[test]
 fn a_job_without_metrics_has_an_empty_list_of_targets() {
     let mut job = Job::run("-n 1", &Program::new("other_clocks.c", ""));
     job.wait_for_line("read");
