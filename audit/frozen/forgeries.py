@@ -43,26 +43,26 @@ def write_life(record: Path, rank: int, pid: int, events: list[Event]) -> None:
 
 @scenario(1, recovers=False)
 def forged_causes(t: Trial) -> None:
-    """Ranks 0 and 1 die, and a message between them is undone. That always breaks P10, and P1 too unless a reading or a choice came first."""
+    """Ranks 0 and 1 die, and a message between them is undone. That breaks P1 unless a reading came first."""
     (record := t.home / "record").mkdir()
     one, other, reading = (RECEIVE, 1, 5), (RECEIVE, 2, 5), (CLOCK, 0, 1)
     cases = {"another source": ([one], [other], True), "another source after the same reading": ([reading, one], [reading, other], True),
              "another source before another reading": ([one, reading], [other, (CLOCK, 0, 2)], True), "no cause": ([reading], [reading], True),
-             "another reading": ([one, reading], [one, (CLOCK, 0, 2)], False), "another poll": ([(CHOICE, 0, 1)], [(CHOICE, 0, 2)], False)}
+             "another reading": ([one, reading], [one, (CLOCK, 0, 2)], False), "another poll": ([(CHOICE, 0, 1)], [(CHOICE, 0, 2)], True)}
     for what, (tried, lasted, breaks_p1) in cases.items():
         for life, events in enumerate([tried, lasted]):
             write_life(record, 0, 10 + life, [*events, (SEND, 1, life)])
             write_life(record, 1, 20 + life, [(RECEIVE, 0, life)])
         said = subprocess.run([t.programs / "judge", record, "3", "1", "0", "0"], capture_output=True, text=True, check=True).stdout
         broken = {promise for check in re.findall(r"^wrong (\w+)", said, re.MULTILINE) for promise in JUDGED[check].split()}
-        if "P10" not in broken or ("P1" in broken) != breaks_p1:
+        if not re.search(r"^orphan 1 20 0 \w+ 10$", said, re.MULTILINE) or ("P1" in broken) != breaks_p1:
             raise Unfit(f"for {what}, the checker blames {sorted(broken)}")
         t.counts["forgeries caught"] += 1
 
 
 @scenario(15, recovers=False)
 def forged_observers(t: Trial) -> None:
-    """A right run of coupled programs gets a rank of the wrong program, a wrong frame, a move for no reason, and an undone message with no failure."""
+    """A right run of coupled programs gets a rank of the wrong program, a wrong frame, a move for no reason, and undone messages."""
     job = coupled_job(t, {**TIMERS, "frames": 200})
     job.end()
     if t.broken:
@@ -79,6 +79,8 @@ def forged_observers(t: Trial) -> None:
     must_catch(t, "a move of a rank that no fault had packed", "nothing had been done", job.check_survivors)
     write_life(job.record, 1, 1, [(RECEIVE, 0, 7)])
     must_catch(t, "an undone message between live machines", "did not fail together", lambda: job.verify(complete=False))
+    for job.last_struck in {10: 0, 20: 1}, {11: 0, 20: 0}:
+        must_catch(t, "an undone message between two failures", "did not fail together", lambda: job.report_undone("1", "20", "0", "reading", "10"))
 
 
 @scenario(10, recovers=False)
@@ -104,5 +106,5 @@ def forged_baton(t: Trial) -> None:
     def command(job: Job) -> list[object]:
         (job.work / "baton").write_bytes(struct.pack("<Q", 1))
         return [t.programs / "observers"]
-    job = Observers(t, LAYOUTS[:1], {"shapes": "bfff", "ways": "n", "burst": 5}, "", command)
+    job = Observers(t, LAYOUTS[:1], {"shapes": "b", "ways": "n"}, "", command)
     must_catch(t, "a wrong count", "memory does not follow", job.finish)

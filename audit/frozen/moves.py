@@ -1,11 +1,13 @@
 """Scenarios in which ranks get new processes with no failure: they move back to a machine that has returned, or are resumed at once."""
+import contextlib
 from collections.abc import Callable
+from pathlib import Path
 from time import sleep
 
 from harness import STOPPED, Job, Over, Trial, Unfit, now
 from observations import DEATHS, POLLS, SILENCES, TIMERS, Observers
 from scenarios import LOADS, a_while, other_than, scenario
-from shares import Coded
+from shares import Coded, cut_short, harm_shares, lasting_shares, overwrite
 
 NO_SPARES = [(6, "--machines 6"), (12, "--machines 6"), (7, "--machines 7"), (8, "--machines 8 --racks 4")]
 SOON = "--rebalance-after 1s"
@@ -107,6 +109,25 @@ def moves_are_struck(t: Trial) -> None:
     require_a_caught_move(t)
 
 
+@scenario(60, random=True)
+def shares_harmed_in_a_move(t: Trial) -> None:
+    """A share of a rank is deleted, cut short or damaged while that rank moves back. Its new machine then dies."""
+    for harm in Path.unlink, cut_short, overwrite:
+        job = Coded(t, NO_SPARES, f"{SOON} --checkpoint-every 10m")
+        lasting_shares(job)
+        crowd(job)
+        if move := await_move(job):
+            holders = [name for name in job.holdings(move["rank"]) if name not in (job.host(move["rank"]), move["to"])]
+            with contextlib.suppress(FileNotFoundError):
+                harm_shares(job, move["rank"], [t.random.choice(holders)], harm)
+            job.until(lambda _, job=job: is_even(job), "end of the move", 90, "P90 P91")
+            job.settle(promises="P2 P7 P90 P92")
+            job.recover(job.kill(move["to"]))
+        job.end("P90 P92")
+        job.close()
+    require_a_caught_move(t)
+
+
 @scenario(55, random=True)
 def moving_observers_are_struck(t: Trial) -> None:
     """The same for ranks that carry readings and polls on lanes."""
@@ -130,7 +151,6 @@ def moves_at_the_end(t: Trial) -> None:
         sleep(pause)
         job.finish("P92")
         job.close()
-    t.held.discard("P10")
     require_a_caught_move(t)
 
 

@@ -38,7 +38,8 @@ class Emulated(Job):
         subprocess.run([EMULATED / "copy-build", t.prefix, build], check=True)
         shutil.copy(t.programs / program, build)
         build.chmod(0o755)  # the job belongs to another user there
-        plan = [self.killed, *(f"m{rank}" for rank in self.lost), t.random.choice([0, 0, 22])]
+        self.carries, self.pause = True, t.random.choice([0, 0, 22])
+        plan = [self.killed, *(f"m{rank}" for rank in self.lost), self.pause]
         t.say(f"killed rank, lost machines and the seconds between them: {plan}")
         words = [EMULATED / "computer", "-v", version, "-m", 6, "-c", 4, "-g", 3, "-t", SECONDS, "-s", build, "-w", self.home,
                  HERE / "nfs-guest", build, *plan, build / program, *(f"{name}={value}" for name, value in self.load.items())]
@@ -52,6 +53,11 @@ class Emulated(Job):
 
     def ask(self, verb: str, *_: object) -> subprocess.CompletedProcess[str]:
         return subprocess.CompletedProcess(verb, 0, {"attach": self.stdout, "events": text_of(self.home / "events.json")}[verb])
+
+    @property
+    def last_struck(self) -> dict[int, int]:
+        """Machines that fail one after the other excuse no undone message."""
+        return {life.pid: 0 for life in self.lives if life.rank in self.lost and not self.pause}
 
     def check_survivors(self) -> None:
         """Ranks begin each leg on the machine of their number. One that is placed on the second machine to fail may be restarted twice."""
@@ -85,15 +91,7 @@ class Emulated(Job):
 class EmulatedObservers(Emulated):
     check_answer = Observers.check_answer
 
-    def read_record(self) -> dict[str, list[list[str]]]:
-        """As in `Observers`, a message may be undone if the machines at both its ends failed together."""
-        facts = super().read_record()
-        if all({int(rank), int(sender)} == set(self.lost) for rank, _, sender, _ in facts["orphan"]):
-            facts["wrong"] = [complaint for complaint in facts["wrong"] if complaint[0] != "orphan"]
-        return facts
-
     def judge_files(self) -> None:
-        self.trial.held.discard("P10")
         frames_are_right(self, "P73 P76 P82")
 
 

@@ -50,28 +50,6 @@ class Observers(Job):
         settings = t.random.choice(SETTINGS) if settings is None else settings
         super().__init__(t, ranks, f"{layout} --wait-for-machines 40s {settings}", load, command or (lambda job: [t.programs / "observers"]))
         self.context = f"[{load['shapes']} {load['ways']}, -n {ranks} {layout} {settings}] "
-        self.struck_together: list[set[int]] = [set()]  # the sessions of the machines that were struck between two repairs
-
-    def strike(self, kind: str, names: list[str], one_of: bool = False) -> dict[str, object]:
-        self.struck_together[-1].update(self.pids(names)[0] if kind != "drain" else [])
-        return super().strike(kind, names, one_of)
-
-    def settle(self, **options: object) -> dict[str, object]:
-        status = super().settle(**options)
-        self.struck_together.append(set())
-        return status
-
-    def read_record(self) -> dict[str, list[list[str]]]:
-        """P76 lets an observation be lost with all its holders. So a message may be undone, but only if the machines at both ends failed together.
-        The judge still demands that no history has it. `sent_before_saved` holds Regrow to P10, which allows none."""
-        facts = super().read_record()
-        sessions = {int(pid): int(session) for _, pid, session in (path.name.split(".") for path in self.record.iterdir())}
-        facts["wrong"] = [complaint for complaint in facts["wrong"] if complaint[0] != "orphan"]
-        for rank, pid, sender, _ in facts["orphan"]:
-            senders = {sessions[life.pid] for life in self.lives if life.rank == int(sender)}
-            if not any(sessions[int(pid)] in struck and senders & struck for struck in self.struck_together):
-                facts["wrong"].append(["orphan", f"rank {rank}, process {pid}, got a message that rank {sender} later sent otherwise, and their machines did not fail together"])
-        return facts
 
     def has_logger_lanes(self, pid: int) -> bool:
         """A rank that may ask its loggers has a timer."""
@@ -100,8 +78,6 @@ class Observers(Job):
             self.finish()
             raise Unfit("the ranks never all had lanes")
         code = self.finish(f"P76 {promises}" + " P79" * bool(self.trial.counts["looks that found logger lanes"]))
-        self.trial.counts["streams that were undone with both their ends"] += len(self.history["orphan"])
-        self.trial.held.discard("P10")
         return code
 
     def facts(self, which: int) -> list[int]:
@@ -111,7 +87,7 @@ class Observers(Job):
         steps = self.did[0, ANSWER][0][0]
         same = [f"{name}={self.load[name]}" for name in ("seed", "shapes", "burst") if name in self.load]
         calm = self.trial.regrow("run", "-n", self.ranks, "--machines", 1, "--protection", "off", "--job", self.home / "memory/calm", "--",
-                                 self.trial.programs / "observers", f"steps={steps}", *same, timeout=300)
+                                 self.trial.programs / "observers", f"steps={steps}", *same, timeout=300, cwd=self.home)
         if calm.returncode != 0:
             raise Unfit(f"the run without failures ended with {calm.returncode}: {calm.stderr[-300:]}")
         wrong = [rank for rank in range(self.ranks) if self.lines(rank).splitlines()[-1] not in calm.stdout.splitlines()]
@@ -338,6 +314,9 @@ def observers_drain_and_stop(t: Trial) -> None:
         job.leftovers()
         job.resume(crashed=False)
         job.until(lambda s: s["resumes"] == job.resumes and s["state"] == "running", "resumed job", promises="P44")
+        job.joiners[name] = ["--address", f"127.0.9.{job.resumes}", "--rack", job.racks[name]]  # a resume leaves out one that was drained
+        job.restart(name, "empty")
+        job.until(lambda _, name=name: name in job.up(), "return of the drained machine", 60, "P26")
     job.end("P43 P44 P50")
 
 

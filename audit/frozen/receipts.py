@@ -59,6 +59,14 @@ def unsaved_readings_die(t: Trial) -> None:
 
 
 @scenario(45, random=True)
+def readings_at_the_loggers(t: Trial) -> None:
+    """With `--receipts loggers`, neighbours die together. No message may be undone, so no lost reading can hide a lost delivery."""
+    job = Observers(t, settings="--receipts loggers")
+    rounds(job, 30, lambda: lose(job, job.neighbours(2), DEATHS, "P2 P6 P7"))
+    job.end()
+
+
+@scenario(45, random=True)
 def findings_in_files(t: Trial) -> None:
     """Each rank in turn looks at a file, rewrites or replaces it, and tells the next on a lane. Neighbours fail together, or a rack does."""
     has_racks = t.random.random() < 0.3
