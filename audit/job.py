@@ -136,13 +136,6 @@ class Job:
         answer = subprocess.run([self.regrow, "events", self.directory, "--json"], capture_output=True)
         return [event for event in json.loads(answer.stdout) if event["kind"] == kind]
 
-    def unasked_moves(self):
-        begun = self.events("move_begun") + self.events("drain_begun")
-        for move in self.events("rank_moved"):
-            cause = max((event for event in begun if event["number"] < move["number"]), key=lambda event: event["number"])
-            if move["rank"] in cause.get("ranks", []):
-                yield f"{move['rank']}\n"
-
     def restorations(self):
         return self.events("rank_restored")
 
@@ -322,8 +315,6 @@ class Job:
             if time.monotonic() > deadline:
                 raise Hung(f"processes {left} were still there {PATIENCE} s after the job ended")
             time.sleep(0.1)
-        if "relieving" in self.text("stderr"):
-            (self.folder / "moved").write_text("".join(self.unasked_moves()))
         return code
 
     def finish(self):

@@ -5,7 +5,6 @@ The folder holds, at any depth, the `*.record` files of programs/record.h, and b
     stdout    the job's output
     exit      its exit code
     failed    what was failed on purpose, one HOST or HOST:PROCESS a line. A bare pid stands for every process that had it
-    moved     a rank on each line, for each time that it was moved off a crowded machine
     frozen    `PROCESS NANOSECONDS` of processes that were paused. One may record nothing until its successor has
     resumes   the time of each `regrow resume`, in nanoseconds, if there were any
     late      `PROCESS LEG` of processes that a leg's daemons were seen to have, even after the next had begun
@@ -91,7 +90,6 @@ class Record:
             return (folder / name).read_text(errors="replace") if (folder / name).is_file() else None
 
         self.stdout, self.failed, code = optional("stdout"), optional("failed"), optional("exit")
-        self.moved = Counter(map(int, (optional("moved") or "").split()))
         self.finished = code is None or int(code) == 0
         self.resumes = [int(time) for time in (optional("resumes") or "").split()]
         self.shown_earlier = [optional(f"stdout.{leg}") for leg in range(len(self.resumes))]
@@ -222,7 +220,8 @@ def blocks(record):
 def choices(record):
     """Whatever anyone saw of a rank is part of the history that lasted, unless a failure has undone that look too.
 
-    Readings and polls ride on messages, so ranks that are lost together may make them afresh."""
+    Readings ride on messages, so ranks that are lost together may make them afresh. One that has gone on to see the other's
+    successor was not lost with it."""
     histories = [record.history_after(leg) for leg in range(len(record.resumes) + 1)]
     last_lives = {(rank, record.leg(life)): life for rank, lives in record.incarnations.items() for life in lives}
 
@@ -231,11 +230,13 @@ def choices(record):
 
     replaced = [life for lives in record.incarnations.values() for life in lives if is_replaced(life)]
     replaced_states = {(life.rank, event.number, event.after) for life in replaced for event in life.events}
+    outlived = {(life.process, event.args[0]) for life, event in record.every("recv", "saw")
+                if (int(event.args[0]), int(event.args[-2]), event.args[-1]) not in replaced_states}
     seen = defaultdict(list)
     for life, event in record.every("recv", "saw"):
         lasting = histories[record.leg(life)].get(life.rank, {}).get(event.number)
         is_undone = is_replaced(life) and (not lasting or lasting.after != event.after)
-        if is_undone and (int(event.args[0]), int(event.args[-2]), event.args[-1]) in replaced_states:
+        if is_undone and (life.process, event.args[0]) not in outlived:
             continue
         seen[record.leg(life)].append((f"rank {life.rank} (process {life.process})", event.args[0], *event.args[-2:]))
     for leg, shown in enumerate([*record.shown_earlier, record.stdout]):
@@ -269,15 +270,9 @@ def survivors(record):
         raise Unchecked("there is no file `failed` to say who should have survived")
     failed = set(record.failed.split())
     for rank, lives in record.incarnations.items():
-        moves, has_failed = record.moved[rank], False
         for life, successor in zip(lives, lives[1:]):
             names = {life.host, f"{life.host}:{life.process}", f"{life.host}:{pid_of(life.process)}"}
-            has_failed |= bool(names & failed)
-            if record.leg(life) != record.leg(successor) or names & failed:
-                continue
-            # Only a failure packs a rank onto a machine that it may then leave.
-            moves -= 1
-            if moves < 0 or not has_failed:
+            if record.leg(life) == record.leg(successor) and not names & failed:
                 yield f"rank {rank} (process {life.process} on {life.host}) was restarted, though nothing was done to it"
 
 

@@ -33,13 +33,6 @@ impl Job {
         self.all_events().iter().map(|event| event["kind"].as_str().unwrap().to_owned()).collect()
     }
 
-    /// Whether a move has ended this incarnation.
-    pub(crate) fn has_moved(&self, was: &crate::Rank) -> bool {
-        let is_next =
-            |it: &serde_json::Value| it["rank"] == was.rank && it["incarnation"] == was.incarnation + 1;
-        self.all_events().iter().any(|event| event["kind"] == "rank_moved" && is_next(event))
-    }
-
     fn all_events(&self) -> Vec<serde_json::Value> {
         serde_json::from_str(&self.order("events job --json").ends_with(0)).unwrap()
     }

@@ -58,7 +58,7 @@ pub fn run(settings: Settings, tally: &mut Tally) -> usize {
         if is_damaged {
             after = settle(&mut cluster, Some(&after));
         }
-        assert_survivors_untouched(&cluster, &before, &after, &blows);
+        assert_survivors_untouched(&before, &after, &blows);
         before = after;
         struck += blows.len();
         blows.iter().for_each(|blow| *tally.entry(format!("{:?}", blow.fault)).or_default() += 1);
@@ -95,14 +95,10 @@ fn settle(cluster: &mut Cluster, stale: Option<&Status>) -> Status {
     })
 }
 
-fn assert_survivors_untouched(job: &Job, before: &Status, after: &Status, blows: &[Blow]) {
+fn assert_survivors_untouched(before: &Status, after: &Status, blows: &[Blow]) {
     let endangered = faults::endangered(blows, before);
     for (was, is) in before.ranks.iter().zip(&after.ranks).filter(|(was, _)| !endangered.contains(&was.rank))
     {
-        // An earlier burst may have packed it onto a machine, which it leaves when it can.
-        if (1..is.incarnation).contains(&was.incarnation) && job.has_moved(was) {
-            continue;
-        }
         assert_eq!((was.pid, was.incarnation), (is.pid, is.incarnation), "rank {} had survived", was.rank);
     }
 }
