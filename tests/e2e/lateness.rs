@@ -1,6 +1,7 @@
 //! A job says why it waits, and names the rank that was late. In `late.c` that is rank 1.
 
 use regrow_tests::{Job, Lateness, Outcome, Program};
+use std::collections::BTreeSet;
 
 const LATE: usize = 1;
 const OPTIONS: &str = "-n 3 --machines 5";
@@ -77,6 +78,14 @@ fn no_send_on_a_lane_is_held_for_a_clock() {
     });
     job.tell("enough");
     job.finish().assert_passed();
+}
+
+#[test]
+fn sends_on_a_lane_are_held_for_a_read_of_a_file() {
+    let mut job = start(OPTIONS, "file");
+    job.wait_for_lanes(0, 1, &BTreeSet::new());
+    let held = job.status().ranks[LATE].lateness.held_sends["file"];
+    run(job, |it| it.held_sends["file"] >= held + 300);
 }
 
 #[test]

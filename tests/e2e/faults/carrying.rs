@@ -142,9 +142,10 @@ fn a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost
 
 /// The daemons of ranks 0 and 1 are stopped, so what those ranks read is never saved. Yet it is printed, after rank 2 has
 /// made it safe, and both are then lost.
-fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver(every: u32) {
-    let options = "-n 4 --machines 4 --spares 3 --checkpoint-every 1h --failure-timeout 120s";
-    let mut cluster = Cluster::run(options, &program("relay", every));
+fn lose_an_unsaved_readings_first_holders(failure_timeout: &str, every: u32) -> Cluster {
+    let options =
+        format!("-n 4 --machines 4 --spares 3 --checkpoint-every 1h --failure-timeout {failure_timeout}");
+    let mut cluster = Cluster::run(&options, &program("relay", every));
     cluster.wait_for_repair();
     wait_for_all_lanes(&mut cluster, 1);
     cluster.tell("rest");
@@ -152,8 +153,20 @@ fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver(eve
     let [sender, receiver] = ["m0", "m1"].map(|name| cluster.daemon(name).unwrap().pid);
     cluster.expect_to_lose(&["m0", "m1"]).shell(&format!("kill -STOP {sender} {receiver}"));
     cluster.tell("go").wait_for_line("relayed");
-    cluster.crash(&["m0", "m1"]).boot("m0").boot("m1");
+    cluster.crash(&["m0", "m1"]);
+    cluster
+}
+
+/// Their return spares the wait for the failure timeout.
+fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver(every: u32) {
+    let mut cluster = lose_an_unsaved_readings_first_holders("120s", every);
+    cluster.boot("m0").boot("m1");
     cluster.end_orphans();
+}
+
+#[test]
+fn a_reading_that_was_never_saved_outlasts_holders_that_stay_dead() {
+    lose_an_unsaved_readings_first_holders("20s", 4).end_orphans();
 }
 
 /// Polls in every round mix held sends with carried readings. Rarer ones leave readings carried for long.

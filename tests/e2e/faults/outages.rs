@@ -243,6 +243,9 @@ fn assert_moves_on(every: &str, program: Program) {
     // Replay goes back to a file only if it is protected. So would a restore, which has a wait of its own.
     let mode = if every == "1h" { "a-w" } else { "u+w" };
     cluster.shell(&format!("seq 1000000 >shared/input && chmod {mode} shared/input"));
+    if program.args == "unkept" {
+        cluster.shell("touch job/reads");
+    }
     cluster.boot_all().give_cores_back();
     cluster.wait_for_line("holding");
     if every != "1h" {
@@ -269,7 +272,7 @@ fn assert_moves_on(every: &str, program: Program) {
     assert_eq!(cluster.finish().status.ranks[0].incarnation, 2);
 }
 
-/// The four jobs wait for their five minutes together.
+/// The jobs wait for their five minutes together.
 #[test]
 fn a_successor_moves_on_from_a_dead_mount_that_it_needs_for_an_input_a_mapping_or_its_script() {
     if std::fs::File::options().write(true).open("/dev/fuse").is_err() {
@@ -278,6 +281,7 @@ fn a_successor_moves_on_from_a_dead_mount_that_it_needs_for_an_input_a_mapping_o
     let program = |what| Program::new("outage.c", what);
     std::thread::scope(|scope| {
         scope.spawn(|| assert_moves_on("1h", program("input")));
+        scope.spawn(|| assert_moves_on("1h", program("unkept")));
         scope.spawn(|| assert_moves_on("1h", program("mapped")));
         scope.spawn(|| assert_moves_on("1s", program("mapped")));
         scope.spawn(|| assert_moves_on("1s", program("private").through("wrappers.sh")));
