@@ -6,13 +6,16 @@
 //! ```text
 //! JOB/common-logs                      the ids of those files
 //! JOB/undo/7/marks/FILE.HOST.appends   one computer's appends to one of them
+//! JOB/undo/common-log                  the plan by which one is being [rewritten](rewrite)
 //! ```
+
+mod rewrite;
 
 use crate::frames::{frame, frames};
 use crate::identity::FileId;
 use crate::recording::found;
 use crate::undo_log::read_at;
-use crate::{Error, Undo, directory, step};
+use crate::{Error, Undo, directory};
 use regrow_nfs::OpenFresh;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -74,12 +77,27 @@ impl Undo {
         }
         Ok(())
     }
+
+    /// Takes `appends` out of the log at `path`, which had `start` bytes at `cut`. See [`Undo::rewrite_log`] for `must_save`.
+    pub(crate) fn take_out(
+        &self,
+        path: &Path,
+        (cut, start): (u64, u64),
+        appends: &[Append],
+        must_save: bool,
+    ) -> Result<(), Error> {
+        let read = |log: File| Ok((FileId::of(log.as_fd())?, rewrite::read_end(&log, start)?));
+        let (id, end) = regrow_nfs::open(path).and_then(read).map_err(Error::io("put back", path))?;
+        let kept = without(&end, start, appends);
+        if kept.len() == end.len() {
+            return Ok(());
+        }
+        self.rewrite_log(rewrite::Plan::new(path, id, cut, start, &end, kept), must_save)
+    }
 }
 
-/// Takes `appends` out of the log at `path`, which had `start` bytes at the cut.
-pub(crate) fn take_out(path: &Path, start: u64, appends: &[Append]) -> io::Result<()> {
-    let mut log = File::options().read(true).append(true).open_fresh(path)?;
-    let end = read_at(&log, start, log.metadata()?.len().saturating_sub(start))?;
+/// What is left without `appends` of the `end` of a log, which had `start` bytes at the cut.
+fn without(end: &[u8], start: u64, appends: &[Append]) -> Vec<u8> {
     let (mut is_jobs, mut appends) = (vec![false; end.len()], appends.to_vec());
     // A stable sort keeps the order of one process's appends, if the length that it saw was stale.
     appends.sort_by_key(|it| it.after);
@@ -104,13 +122,7 @@ pub(crate) fn take_out(path: &Path, start: u64, appends: &[Append]) -> io::Resul
         });
         place.into_iter().for_each(|place| is_jobs[place].fill(true));
     }
-    let mut kept =
-        Vec::from_iter(end.iter().zip(is_jobs).filter(|(_, is_jobs)| !is_jobs).map(|(&byte, _)| byte));
-    // Somebody may have added to it during the search.
-    let searched = start + end.len() as u64;
-    kept.extend(read_at(&log, searched, log.metadata()?.len().saturating_sub(searched))?);
-    step()?;
-    log.set_len(start).and_then(|()| log.write_all(&kept)).and_then(|()| log.sync_all())
+    end.iter().zip(is_jobs).filter(|(_, is_jobs)| !is_jobs).map(|(&byte, _)| byte).collect()
 }
 
 #[cfg(test)]
@@ -119,13 +131,8 @@ mod tests {
 
     #[test]
     fn only_the_appends_that_the_job_has_made_since_the_cut_are_taken_out() {
-        let log = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&log, "step\nregrow: archived\nstep\nstep\nslurm: node failure\nstep\n").unwrap();
+        let log = b"step\nregrow: archived\nstep\nstep\nslurm: node failure\nstep\n";
         let appends = [Append::of(b"step\n", 0), Append::of(b"step\n", 27), Append::of(b"never made\n", 32)];
-        take_out(log.path(), 5, &appends).unwrap();
-        assert_eq!(
-            std::fs::read_to_string(&log).unwrap(),
-            "step\nregrow: archived\nslurm: node failure\nstep\n"
-        );
+        assert_eq!(without(&log[5..], 5, &appends), b"regrow: archived\nslurm: node failure\nstep\n");
     }
 }

@@ -93,11 +93,11 @@ impl Rolling<'_> {
 
     pub(super) fn restore_common_logs(&mut self) -> Result<(), Error> {
         for (path, (len, appends)) in self.past.common_logs.iter().filter(|(_, (_, it))| !it.is_empty()) {
-            // The others' lines are written anew, and must be somewhere meanwhile.
-            if !self.aside.copy_end(path, *len)? && self.on_doubt == OnDoubt::Refuse {
+            let had_room = self.aside.copy_end(path, *len)?;
+            if !had_room && self.on_doubt == OnDoubt::Refuse {
                 return Err(Error::NoRoom(path.clone()));
             }
-            crate::common_logs::take_out(path, *len, appends).map_err(Error::io("put back", path))?;
+            self.undo.take_out(path, (self.past.undo_logs[0].cut, *len), appends, had_room)?;
             self.report.put_back.insert(path.clone());
         }
         Ok(())

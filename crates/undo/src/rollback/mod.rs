@@ -4,6 +4,7 @@
 //! secured (`holding`). Then each name is made to hold what it held (`names`), and each file what it held (`contents`).
 //! Whatever is in the way is set aside (`aside`).
 //! Each step looks at what is there and uses up no record, so a roll-back that is cut short is simply made again.
+//! Only a [common log](crate::common_logs) needs a plan, which the next roll-back finishes first.
 //!
 //! The records of the cut itself stay. They are still true of it, and the resumed job adds to them.
 
@@ -65,6 +66,7 @@ impl Undo {
     /// Afterwards no later cut can be gone back to.
     pub fn roll_back(&self, cut: u64, on_doubt: OnDoubt) -> Result<Report, Error> {
         let mut report = Report::default();
+        self.finish_rewriting_log()?;
         if let Some(mut past) = self.past_at(cut)? {
             past.check(self, on_doubt)?;
             let of_files = past.files.values().flat_map(|file| file.names.iter().chain(&file.places));

@@ -1,6 +1,7 @@
 //! Real files are changed as a program would, and put back. The model is a listing that was taken at the cut.
 
 mod care;
+mod common_logs;
 mod crashes;
 mod edits;
 mod identity;
