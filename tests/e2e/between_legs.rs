@@ -179,8 +179,7 @@ fn known_issue_a_resume_puts_deleted_files_back_in_the_order_in_which_they_were_
 }
 
 #[test]
-#[should_panic(expected = "the user's mode")]
-fn known_issue_a_resume_keeps_a_mode_that_the_user_has_given_to_an_output() {
+fn a_resume_keeps_a_mode_that_the_user_has_given_to_an_output() {
     use std::os::unix::fs::MetadataExt;
     let mut job = after_errand(ONE, "echo 0 >series; chmod 644 series");
     job.regrow("archive job");
@@ -189,6 +188,22 @@ fn known_issue_a_resume_keeps_a_mode_that_the_user_has_given_to_an_output() {
     shell(&job, "chmod 600 series");
     job.regrow("resume job --no-start");
     assert_eq!(fs::metadata(job.path("series")).unwrap().mode() & 0o777, 0o600, "the user's mode");
+}
+
+#[test]
+fn a_resume_takes_back_the_jobs_mode_or_group_and_keeps_the_users() {
+    use std::os::unix::fs::MetadataExt;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root has every group");
+    }
+    let mut job = after_errand(ONE, "touch one other; chmod 644 one other; chgrp 10 one other");
+    job.regrow("archive job");
+    give_errand(&job, 1, "chmod 666 one; chgrp 20 other");
+    job.wait_for_line("done 1").cut_all_power();
+    shell(&job, "chgrp 30 one; chmod 600 other");
+    job.regrow("resume job --no-start");
+    let access = |name| fs::metadata(job.path(name)).map(|it| (it.mode() & 0o777, it.gid())).unwrap();
+    assert_eq!(["one", "other"].map(access), [(0o644, 30), (0o600, 10)]);
 }
 
 #[test]

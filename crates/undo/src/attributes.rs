@@ -1,6 +1,6 @@
 //! What a file, a directory or a link has besides its name and its contents.
 
-use crate::Changed;
+use crate::{Access, Changed};
 use rustix::fs::{self, AtFlags, CWD, FileType, Gid, Mode, Statx, Timespec, Timestamps, Uid, XattrFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,17 @@ impl Attributes {
 
     pub fn kind(&self) -> FileType {
         FileType::from_raw_mode(self.mode)
+    }
+
+    /// Takes that part from `other`.
+    pub fn adopt(&mut self, access: Access, other: &Attributes) {
+        if access == Access::Owner {
+            return self.owner = other.owner;
+        }
+        let is_list = |name: &[u8]| name.starts_with(b"system.");
+        self.mode = other.mode;
+        self.extended.retain(|name, _| !is_list(name));
+        self.extended.extend(other.extended.clone().into_iter().filter(|(name, _)| is_list(name)));
     }
 
     /// Gives them to `path`. It asks only for what differs, since a job may write to files that it does not own.

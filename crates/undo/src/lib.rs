@@ -54,6 +54,7 @@ pub mod unsynced;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
+pub use record::Access;
 pub use recording::apart::{is_recorders_thread, run as run_apart};
 pub use recording::{At, Length, Move, UndoRecorder};
 pub use rollback::{OnDoubt, Report};

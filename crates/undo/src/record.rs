@@ -77,6 +77,21 @@ pub enum Record {
     Written(Id, Vec<Run>),
     /// Marks say the same of bytes in this block. Some may be lost with [this cache](crate::recording::ranges::cache_of).
     Marked(Id, u64, Option<Key>),
+    /// The job was about to change this part of the file's attributes, which were these.
+    Granted(Id, Access, Attributes),
+}
+
+/// The parts of a file's attributes that say who may use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Access {
+    /// With the access control lists, since a change of either changes the other.
+    Mode,
+    /// With the group.
+    Owner,
+}
+
+impl Access {
+    pub const ALL: [Access; 2] = [Access::Mode, Access::Owner];
 }
 
 /// `count` pieces of `len` bytes, which begin `stride` bytes apart.
@@ -121,12 +136,17 @@ pub fn key_of_times(directory: &[u8]) -> Key {
     digest(&(9u8, directory))
 }
 
+pub fn key_of_access(id: Id, access: Access) -> Key {
+    digest(&(14u8, id, access))
+}
+
 impl Record {
     pub fn key(&self) -> Key {
         match self {
             Record::Name(path, _) => key_of_name(path),
             Record::File(original) => key_of_file(original.id),
             Record::Modified(path, _) => key_of_times(path),
+            &Record::Granted(id, access, _) => key_of_access(id, access),
             whole => digest(whole),
         }
     }

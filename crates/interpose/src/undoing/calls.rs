@@ -3,7 +3,7 @@
 use crate::files::{Place, flags_of, parts};
 use crate::syscall::{Syscall, borrow};
 use libc::*;
-use regrow_undo::{At, Length, Move, UndoRecorder};
+use regrow_undo::{Access, At, Length, Move, UndoRecorder};
 use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
 use std::ops::Range;
@@ -32,7 +32,20 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
     {
         recorder.before_logging(borrow(fd), || crate::files::bytes_written_by(call))?;
     }
+    if let Some(access) = access_changed_by(call) {
+        recorder.before_granting(At(borrow(fd), b""), true, access)?;
+    }
     recorder.before_changing(borrow(fd), range.clone(), length_after(call, range))
+}
+
+/// Any extended attribute may be an access control list.
+fn access_changed_by(call: Syscall) -> Option<Access> {
+    match call.number {
+        SYS_chown | SYS_lchown | SYS_fchown | SYS_fchownat => Some(Access::Owner),
+        SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_fchmodat2 | SYS_setxattr | SYS_lsetxattr
+        | SYS_fsetxattr | SYS_removexattr | SYS_lremovexattr | SYS_fremovexattr => Some(Access::Mode),
+        _ => None,
+    }
 }
 
 /// What the call does to the length of the file in which it changes `range`.
@@ -134,6 +147,15 @@ fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Re
         return if empties { recorder.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };
     }
     let stops_at_link = |flags: usize| call.int(flags) & AT_SYMLINK_NOFOLLOW != 0 && !path.1.is_empty();
+    let follows = match call.number {
+        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => false,
+        SYS_utimensat | SYS_fchmodat2 => !stops_at_link(3),
+        SYS_fchownat => !stops_at_link(4),
+        _ => true,
+    };
+    if let Some(access) = access_changed_by(call) {
+        recorder.before_granting(path, follows, access)?;
+    }
     match call.number {
         SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => {
             recorder.before_making(path)
@@ -152,9 +174,7 @@ fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Re
             recorder.before_moving(path, at(call.int(2), 3), how)
         }
         SYS_truncate => recorder.before_writing_at(path, call.args[1] as u64..u64::MAX),
-        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => recorder.before_touching(path),
-        SYS_utimensat | SYS_fchmodat2 if stops_at_link(3) => recorder.before_touching(path),
-        SYS_fchownat if stops_at_link(4) => recorder.before_touching(path),
+        _ if !follows => recorder.before_touching(path),
         SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_fchownat | SYS_setxattr
         | SYS_removexattr | SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => {
             recorder.before_writing_at(path, NO_BYTES)

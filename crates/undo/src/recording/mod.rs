@@ -6,6 +6,7 @@
 //! The recorder only reads the program's files, so nothing about them shows that there is an archive. What would be lost
 //! is copied. It runs in the middle of a program's system call, and goes nowhere near the C library's files or `errno`.
 
+mod access;
 pub(crate) mod apart;
 mod contents;
 mod looking;

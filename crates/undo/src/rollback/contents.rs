@@ -2,7 +2,7 @@
 
 use super::past::File;
 use super::{OnDoubt, Rolling};
-use crate::record::{BLOCK, digest};
+use crate::record::{Access, BLOCK, Record, digest};
 use crate::{Error, as_path, step};
 use regrow_nfs::OpenFresh;
 use std::fs::{self, OpenOptions, Permissions};
@@ -47,7 +47,15 @@ impl Rolling<'_> {
         self.set_aside(file, path, found.len(), &changed)?;
         // What it held at the cut may have been private.
         let mode = found.mode() & file.original.attributes.mode | 0o600;
-        let _ = fs::set_permissions(path, Permissions::from_mode(mode));
+        if mode != found.mode() {
+            // The next roll-back must not take this for the user's mode.
+            let (undo_log, original) = (&self.past.undo_logs[0], &file.original);
+            let record = Record::Granted(original.id, Access::Mode, original.attributes.clone());
+            let _ =
+                undo_log.create().and_then(|()| undo_log.put(&record, [])).and_then(|_| undo_log.sync(&[]));
+            step().map_err(Error::io("put back", path))?;
+            let _ = fs::set_permissions(path, Permissions::from_mode(mode));
+        }
         let write = |opened: fs::File| {
             for index in changed {
                 let versions = self.past.versions(file, path, index)?;

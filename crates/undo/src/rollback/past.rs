@@ -4,8 +4,11 @@
 
 use super::ranges::Overwritten;
 use super::shares::Shares;
+use crate::attributes::Attributes;
 use crate::identity::FileId;
-use crate::record::{BLOCK, Id, Key, Original, Record, Run, Times, Was, ancestors, key_of_file, key_of_name};
+use crate::record::{
+    Access, BLOCK, Id, Key, Original, Record, Run, Times, Was, ancestors, key_of_file, key_of_name,
+};
 use crate::recording::ranges::{UNKNOWN_CACHE, cache_of};
 use crate::recording::shares::key_of_share;
 use crate::undo_log::UndoLog;
@@ -24,7 +27,10 @@ pub struct Name {
 }
 
 pub struct File {
+    /// With the access that it is to have, which is not that of the cut if somebody else has changed it.
     pub original: Original,
+    /// How each part of its access was before the job first changed that.
+    pub granted: BTreeMap<Access, Attributes>,
     /// The first undo log that has all of it.
     pub whole: Option<usize>,
     /// The first that has each block, up to that one.
@@ -70,6 +76,19 @@ pub fn identify(path: &[u8]) -> Result<Option<(FileType, FileId)>, Error> {
 }
 
 impl File {
+    fn settle_access(&mut self) -> rustix::io::Result<()> {
+        let seen = self.places.first().map(|place| crate::recording::look(place)).transpose()?.flatten();
+        let now = match (&seen, seen.as_ref().map(|it| it.status()).transpose()?.flatten()) {
+            (Some(seen), Some(status)) => Some(Attributes::of(seen.file.as_fd(), &status)?),
+            _ => None,
+        };
+        for access in Access::ALL {
+            let wanted = self.granted.get(&access).or(now.as_ref());
+            wanted.into_iter().for_each(|it| self.original.attributes.adopt(access, it));
+        }
+        Ok(())
+    }
+
     pub fn is_at(&self, path: &[u8]) -> Result<bool, Error> {
         Ok(identify(path)? == Some((FileType::RegularFile, self.original.id.file)))
     }
@@ -155,6 +174,9 @@ impl Past {
                 ));
             }
         }
+        for file in files.values_mut() {
+            file.settle_access().map_err(Error::io("look at", as_path(&file.original.path)))?;
+        }
         past.files = files;
         past.set_logs_apart(&undo.common_logs()?);
         Ok(past)
@@ -199,6 +221,9 @@ impl Past {
                     let file = self.files.get_mut(&id).filter(|_| !has_marks);
                     file.map(|file| file.overwritten.perhaps.insert(block));
                 }
+                Record::Granted(id, access, before) => {
+                    self.files.get_mut(&id).map(|file| file.granted.entry(access).or_insert(before));
+                }
                 Record::Modified(path, _) if !self.is_untouched(&path) => {}
                 Record::Modified(path, times) => _ = self.modified.entry(path).or_insert(times),
                 Record::Name(path, _) if self.is_doomed(&path) => {}
@@ -210,6 +235,7 @@ impl Past {
                     let (len, whole, (blocks, names, places)) = (original.len, None, Default::default());
                     let file = self.files.entry(original.id).or_insert(File {
                         original,
+                        granted: BTreeMap::new(),
                         whole,
                         blocks,
                         names,

@@ -1,7 +1,7 @@
 //! Tells the bytes that the job [has written over](crate::recording::ranges) from those that somebody else has edited.
 
 use super::past::{File, Past};
-use crate::record::{BLOCK, Key, Record};
+use crate::record::{Access, BLOCK, Key, Record, key_of_access};
 use crate::recording::ranges::DATED_EVERY;
 use crate::undo_log::read_at;
 use crate::{Error, as_path};
@@ -88,7 +88,7 @@ impl Past {
         Ok(doubts)
     }
 
-    /// Call once the files are back. The job has then written over nothing, and the old bytes of an `edited` file are out of date.
+    /// Call once the files are back. The job has then changed nothing, and the old bytes of an `edited` file are out of date.
     pub fn forget_writes(&self, edited: &BTreeSet<PathBuf>) -> Result<(), Error> {
         let mut keys = Vec::new();
         for (&id, file) in &self.files {
@@ -97,6 +97,7 @@ impl Past {
                 keys.extend([Record::Whole(id)].into_iter().chain(blocks).map(|it| it.key()));
             }
             keys.extend(&file.overwritten.keys);
+            keys.extend(Access::ALL.map(|access| key_of_access(id, access)));
         }
         self.undo_logs[0].remove_records(&keys)
     }

@@ -55,6 +55,28 @@ fn an_edit_that_one_resume_has_kept_or_that_follows_it_outlasts_the_next() {
     assert!(contents(&world) == wanted);
 }
 
+#[test]
+fn the_users_mode_outlasts_roll_backs_that_are_killed_and_the_jobs_later_mode() {
+    let mode = |world: &World| fs::metadata(world.path("b")).unwrap().mode() & 0o777;
+    for steps in 0.. {
+        let (mut world, _) = model(false);
+        let old = contents(&world);
+        world.run(&[Protect("b", 0o666)]);
+        world.roll_back(1).unwrap();
+        world.run(&[Write("b", 0, 4), Move("b", "c")]);
+        fs::set_permissions(world.path("c"), Permissions::from_mode(0o400)).unwrap();
+        let has_finished = crashing_after(Some(steps), || world.roll_back(1)).is_ok();
+        world.roll_back(1).unwrap();
+        assert!(mode(&world) == 0o400 && contents(&world) == old, "{steps}");
+        world.run(&[Protect("b", 0o666)]);
+        world.roll_back(1).unwrap();
+        assert_eq!(mode(&world), 0o400, "{steps}");
+        if has_finished {
+            break;
+        }
+    }
+}
+
 /// The marks of runs are lost, and the computer has another boot id.
 fn cut_power(world: &World) {
     let undo_log = world.undo().undo_log(1);

@@ -8,7 +8,7 @@ mod identity;
 pub mod power;
 
 use crate::record::BLOCK;
-use crate::{At, Error, Move, OnDoubt, Report, Undo, UndoRecorder};
+use crate::{Access, At, Error, Move, OnDoubt, Report, Undo, UndoRecorder};
 use rustix::fs::{CWD, RenameFlags, XattrFlags};
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -161,6 +161,7 @@ impl World {
             }
             Change::Protect(name, mode) => {
                 recorder.before_writing_at(at(&self.path(name)), 0..0)?;
+                recorder.before_granting(at(&self.path(name)), true, Access::Mode)?;
                 let _ = fs::set_permissions(self.path(name), Permissions::from_mode(mode));
             }
             Change::Remove(name) => {
@@ -178,6 +179,9 @@ impl World {
             }
             Change::Label(name, label) => {
                 recorder.before_touching(at(&self.path(name)))?;
+                for access in Access::ALL {
+                    recorder.before_granting(at(&self.path(name)), false, access)?;
+                }
                 let _ = rustix::fs::lsetxattr(self.path(name), "user.label", &[label], XattrFlags::empty());
                 let _ = std::os::unix::fs::lchown(self.path(name), Some(label.into()), None);
             }
