@@ -217,6 +217,7 @@ impl UndoRecorder {
                 if reach == Reach::Beyond {
                     return self.note_on_own_disk(&path, true, Fate::Changed).map(|()| None);
                 }
+                self.note(&Record::NotesAccess)?;
                 let attributes = Attributes::of(seen.file.as_fd(), &status)?;
                 let (names, len) = (status.stx_nlink, status.stx_size);
                 self.propose(Record::File(Original { id, path, is_path_true, names, len, attributes }))?

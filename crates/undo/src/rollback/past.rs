@@ -61,6 +61,7 @@ pub struct Past {
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
     pub shares: Shares,
+    notes_access: bool,
     /// Logs that the job has added to, and that stay as they are.
     pub spared: BTreeSet<PathBuf>,
     /// Those that lose only the job's appends, with their lengths at the cut.
@@ -134,6 +135,7 @@ impl Past {
             remote,
             unseen,
             shares,
+            notes_access: false,
             spared,
             common_logs,
         };
@@ -174,7 +176,7 @@ impl Past {
                 ));
             }
         }
-        for file in files.values_mut() {
+        for file in files.values_mut().filter(|_| past.notes_access) {
             file.settle_access().map_err(Error::io("look at", as_path(&file.original.path)))?;
         }
         past.files = files;
@@ -221,6 +223,7 @@ impl Past {
                     let file = self.files.get_mut(&id).filter(|_| !has_marks);
                     file.map(|file| file.overwritten.perhaps.insert(block));
                 }
+                Record::NotesAccess => self.notes_access = true,
                 Record::Granted(id, access, before) => {
                     self.files.get_mut(&id).map(|file| file.granted.entry(access).or_insert(before));
                 }
