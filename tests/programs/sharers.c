@@ -1,5 +1,5 @@
 /* Once there is a file called `go`, it prints the sum of the bytes in `state`. Then three children write over those at once,
- * through one descriptor. It ends once there is a file called `stop`. */
+ * through one descriptor, and so does the rank if there is a file called `rank-too`. It ends once there is a file called `stop`. */
 #include "testing.h"
 #include <fcntl.h>
 #include <sys/wait.h>
@@ -17,6 +17,8 @@ int main(int argc, char **argv) {
         for (int i = 0; i < 3000; i++) REQUIRE(write(state, "abcdefg", 7) == 7, "cannot write");
         _exit(0);
     }
+    if (!access("rank-too", F_OK))
+        for (int i = 0; i < 3000; i++) REQUIRE(write(state, "hij", 3) == 3, "cannot write");
     while (wait(NULL) > 0) continue;
     printf("sum %d\n", sum), fflush(stdout);
     while (access("stop", F_OK)) usleep(5000);

@@ -284,9 +284,10 @@ impl Session<'_> {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
                 self.look_before_writing(fd, start..start + bytes.len() as u64);
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
-                self.await_lease_in_run(fd, start..start + bytes.len() as u64);
+                let turn = self.await_lease_in_turn(fd, start..start + bytes.len() as u64, at.is_none());
                 let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);
                 let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
+                drop(turn);
                 // On NFS the receipt tells a successor that this write is no longer on its way.
                 if result == bytes.len() as i64 && !self.is_uncached(fd) {
                     self.recorder.pass();

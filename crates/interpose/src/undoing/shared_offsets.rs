@@ -1,9 +1,11 @@
-//! Children and scripts that write through one inherited descriptor move each other's offset. The records name the bytes at the
+//! A rank, its children and its scripts that write through one inherited descriptor move each other's offset. The records name the bytes at the
 //! offset that a process has seen, so its write must land there. Those that write over a file's bytes therefore take turns.
 
+use crate::Session;
 use crate::syscall::{Syscall, borrow, failure};
 use libc::*;
-use regrow_shm::Board;
+use regrow_shm::{Board, fd};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 
 /// A lock on the last byte of the board, which all processes of one rank have.
@@ -24,17 +26,37 @@ impl OffsetTurn {
         let board = Board::lent().or_else(Board::inherited).filter(|board| board.cut() > 0)?;
         let (_, range) = super::calls::changed_through_descriptor(call).filter(|it| !it.1.is_empty())?;
         let status = rustix::fs::fstat(borrow(target)).ok()?;
-        (status.st_mode & S_IFMT == S_IFREG && range.start < status.st_size as u64).then(|| {
-            let turn = OffsetTurn(board.0.as_raw_fd());
-            turn.lock(F_WRLCK);
-            turn
-        })
+        (status.st_mode & S_IFMT == S_IFREG && range.start < status.st_size as u64)
+            .then(|| OffsetTurn::on(board.0.as_raw_fd()))
+    }
+
+    fn on(board: RawFd) -> OffsetTurn {
+        let turn = OffsetTurn(board);
+        turn.lock(F_WRLCK);
+        turn
     }
 
     fn lock(&self, kind: i32) {
         let lock = flock { l_type: kind as i16, l_whence: 0, l_start: i64::MAX, l_len: 1, l_pid: 0 };
         let args = [self.0 as usize, F_SETLKW as usize, &raw const lock as usize, 0, 0, 0];
         while (Syscall { number: SYS_fcntl, args }).execute() == failure(EINTR) {}
+    }
+}
+
+impl Session<'_> {
+    /// Waits for a lease to write `range`. If that `is_at_offset`, others may have moved it since the rank looked.
+    pub(crate) fn await_lease_in_turn(
+        &mut self,
+        file: RawFd,
+        range: Range<u64>,
+        is_at_offset: bool,
+    ) -> Option<OffsetTurn> {
+        let may_share =
+            is_at_offset && (self.outside.has_had_helpers || self.outside.children.has_unreaped());
+        let turn = (may_share && self.recorder.cut() > 0).then(|| OffsetTurn::on(fd::BOARD));
+        let start = turn.as_ref().and_then(|_| rustix::fs::tell(borrow(file)).ok()).unwrap_or(range.start);
+        self.await_lease_in_run(file, start..start + (range.end - range.start));
+        turn
     }
 }
 
