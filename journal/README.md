@@ -555,6 +555,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A new file was refused to other ranks](bugs/new-file-is-refused-to-other-ranks-on-nfs-3.md) | on NFS 3 it has no mode at first |
 | [A removed log stalled the job](bugs/removed-log-stalls-and-halts-on-nfs.md) | a stale handle was taken for an outage |
 | [Carried files came back altered](bugs/carried-files-come-back-altered.md) | times, order and outsiders were left out |
+| [An edit that nobody had seen went with its disk](bugs/unseen-edit-goes-with-its-disk.md) | no survivor can know of it |
+| [A killed resume lost others' lines of a common log](bugs/killed-resume-loses-lines-of-a-common-log.md) | it cut the log before it wrote them again |
+| [A resume took back the user's `chmod`](bugs/resume-takes-back-the-users-chmod.md) | it set every attribute, whoever had changed it |
+| [Deleted files came back in another order](bugs/deleted-files-come-back-in-another-order.md) | no call puts a name at a chosen place |
 | [An open input that had been replaced halted every later recovery](bugs/replaced-input-halts-a-recovery.md) | only a resume used its copy |
 | [A calendar that was ahead could excuse an outsider's change](bugs/calendar-ahead-excuses-a-change.md) | no skew was allowed |
 | [A copy within one file read its own output](bugs/copy-within-a-file-reads-its-own-output.md) | its length was not cut first |

@@ -17,14 +17,11 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - On NFS: an append after a freeze, which must strike within microseconds of one call, and what is left of the wait of 90 s. A deleted scratch file also shows no link after a restore, where it showed one. These need the emulated computer.
 - A paused machine's lock on another file server than the job directory's, which needs two servers.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
-- An unwatched program in a short outage.
-- An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
-- A machine that loses packets, and an edit to the job's own bytes.
+- The last call of a resume that is cut off, and a line that is appended just as a resume cuts a common log.
+- A machine that loses packets.
 - Metrics that anyone can read.
-- An outsider's edit to a carried file, just before its machine is lost.
-- The gaps of `doctor`, a launcher that is cut off over ssh, a full stdout, and a resume that is killed in a common log.
+- The gaps of `doctor`, a launcher that is cut off over ssh, and a full stdout.
 - A daemon's growth with each loss.
-- An absolute link that is pointed elsewhere.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
 - A pointer into two or three small records, which needs gfortran 13 or later.
 - A listing of the rank's own descriptors, and a long here-document. An independent test showed each.

@@ -12,7 +12,7 @@ The rank compared its copy with the file only before it next used that.
 
 A resumed rank compares all its copies at once, and lists those that differ. The loss of such a file then halts the job.
 
-**Still open:** an outsider's edit that the rank has had no chance to see is lost with its machine.
+**Still open:** an outsider's edit that the rank has had no chance to see is [lost with its machine](unseen-edit-goes-with-its-disk.md).
 
 ## Test
 

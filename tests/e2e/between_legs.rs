@@ -7,6 +7,7 @@ use crate::open_bugs::{ONE, after_errand, crashed_after};
 use crate::undoing::give_errand;
 use regrow_tests::{Job, Program};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 const OUTDATED: &str = "older than the program's files";
 /// Like a snapshot of the file system, this keeps the file by which a copy is known.
@@ -136,11 +137,13 @@ fn known_issue_a_command_that_walks_down_an_old_path_follows_a_directory_that_wa
     assert!(!moved_away().path("run/made").exists(), "the directory was made in the other run");
 }
 
-fn after_children_have_written_over_a_file() -> Job {
+/// `sharers.c` is told these.
+fn after_children_have_written_over_a_file(words: &[&str]) -> Job {
     let mut job = Job::run(ONE, &Program::new("sharers.c", ""));
     fs::write(job.path("state"), [0; 200_000]).unwrap();
     job.wait_for_line("ready").regrow("archive job");
-    job.tell("go").wait_for_line("sum 0").cut_all_power();
+    words.iter().for_each(|word| _ = job.tell(word));
+    job.wait_for_line("sum 0").cut_all_power();
     job
 }
 
@@ -151,13 +154,18 @@ fn assert_state_is_put_back(job: &Job) {
 
 #[test]
 fn a_resume_takes_back_what_children_have_written_at_once_through_one_descriptor() {
-    assert_state_is_put_back(&after_children_have_written_over_a_file());
+    assert_state_is_put_back(&after_children_have_written_over_a_file(&["go"]));
+}
+
+#[test]
+fn a_resume_takes_back_what_a_rank_and_its_children_have_written_at_once_through_one_descriptor() {
+    assert_state_is_put_back(&after_children_have_written_over_a_file(&["rank-too", "go"]));
 }
 
 #[test]
 #[should_panic(expected = "the job's later bytes have stayed")]
 fn known_issue_a_resume_takes_back_writes_whose_marks_have_been_deleted() {
-    let job = after_children_have_written_over_a_file();
+    let job = after_children_have_written_over_a_file(&["go"]);
     shell(&job, "rm job/undo/*/marks/*.run");
     assert_state_is_put_back(&job);
 }
@@ -180,7 +188,6 @@ fn known_issue_a_resume_puts_deleted_files_back_in_the_order_in_which_they_were_
 
 #[test]
 fn a_resume_keeps_a_mode_that_the_user_has_given_to_an_output() {
-    use std::os::unix::fs::MetadataExt;
     let mut job = after_errand(ONE, "echo 0 >series; chmod 644 series");
     job.regrow("archive job");
     give_errand(&job, 1, "echo 1 >>series");
@@ -192,7 +199,6 @@ fn a_resume_keeps_a_mode_that_the_user_has_given_to_an_output() {
 
 #[test]
 fn a_resume_takes_back_the_jobs_mode_or_group_and_keeps_the_users() {
-    use std::os::unix::fs::MetadataExt;
     if !rustix::process::geteuid().is_root() {
         return eprintln!("skipped: only root has every group");
     }
@@ -204,6 +210,45 @@ fn a_resume_takes_back_the_jobs_mode_or_group_and_keeps_the_users() {
     job.regrow("resume job --no-start");
     let access = |name| fs::metadata(job.path(name)).map(|it| (it.mode() & 0o777, it.gid())).unwrap();
     assert_eq!(["one", "other"].map(access), [(0o644, 30), (0o600, 10)]);
+}
+
+#[test]
+#[should_panic(expected = "the user's mode")]
+fn known_issue_a_resume_keeps_the_users_mode_of_an_output_that_the_job_has_replaced() {
+    let job = crashed_after("echo 0 >state; chmod 644 state", "echo 1 >draft; mv draft state", |_| ());
+    shell(&job, "chmod 600 state");
+    job.regrow("resume job --no-start");
+    assert_eq!(fs::metadata(job.path("state")).unwrap().mode() & 0o777, 0o600, "the user's mode");
+}
+
+#[test]
+#[should_panic(expected = "the user's edit")]
+fn known_issue_a_resume_keeps_or_refuses_an_edit_to_bytes_that_the_job_has_written() {
+    let job = crashed_after("echo dt=9 >input", "echo dt=8 1<>input", |_| ());
+    shell(&job, "echo dt=5 1<>input");
+    job.command("resume job --no-start");
+    assert_eq!(fs::read_to_string(job.path("input")).unwrap(), "dt=5\n", "the user's edit");
+}
+
+#[test]
+#[should_panic(expected = "has passed for current")]
+fn known_issue_a_job_directory_that_is_put_back_within_one_leg_is_refused() {
+    let mut job = after_errand(ONE, "echo 0 >series");
+    job.regrow("archive job");
+    give_errand(&job, 1, "echo 1 >>series");
+    job.wait_for_line("done 1").cut_all_power();
+    shell(&job, "rm -r job/undo/[0-9]* job/tallies");
+    assert!(job.command("resume job --check").0 != 0, "the job directory has passed for current");
+}
+
+#[test]
+#[should_panic(expected = "--accept-wrong-files")]
+fn known_issue_a_large_open_output_may_be_restored_without_the_job_directory() {
+    let mut job = Job::init("-n 1 --machines 1", &Program::new("copied.c", "own"));
+    shell(&job, "mkdir out && truncate -s 2M out/log0");
+    job.start_nodes(1).attach().wait_for_file("out/input").stop_with_archive();
+    shell(&job, "cp -a out/log0 backup && mv backup out/log0");
+    job.regrow("resume job --check");
 }
 
 #[test]

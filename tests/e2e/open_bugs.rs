@@ -118,3 +118,23 @@ fn known_issue_a_job_goes_on_though_a_temporary_file_that_it_had_open_went_with_
     drop(node);
     job.regrow("resume job --check");
 }
+
+#[test]
+#[should_panic(expected = "has ended for its link")]
+fn known_issue_a_job_goes_on_after_an_absolute_link_in_its_path_is_pointed_at_another_run() {
+    let job = Job::init("-n 1", &Program::new("errands.c", ""));
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let (regrow, program) = (regrow.display(), Program::new("errands.c", "").path);
+    let (run, program) = ("--job $PWD/current/job --cwd $PWD/current -n 1", program.display());
+    let await_line = |line| format!("until grep -qs '{line}' log || ! kill -0 $!; do sleep 0.1; done");
+    let lines = [
+        "mkdir first next && ln -s $PWD/first current && echo true >first/errand.0 && touch next/stop || exit",
+        &format!("{regrow} run {run} -- {program} >log 2>&1 & {}", await_line("done 0")),
+        &format!("ln -sfn $PWD/next current && {regrow} run {run} -- {program} || exit"),
+        "echo 'touch stop' >draft; mv draft first/errand.1; wait $!; echo exit $? >>log",
+    ];
+    crate::copied_jobs::shell(&job, &lines.join("\n"));
+    let log = fs::read_to_string(job.path("log")).unwrap();
+    assert!(log.contains("done 0"), "{log}");
+    assert!(log.ends_with("exit 0\n"), "the job has ended for its link: {log}");
+}

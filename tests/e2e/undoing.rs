@@ -401,6 +401,21 @@ fn a_log_that_ranks_share_with_the_resume_loses_only_their_later_lines() {
     assert!(log.starts_with("old\nthe scheduler's\nregrow: ") && !log.contains("\nown\n"), "{log}");
 }
 
+#[test]
+fn a_common_log_keeps_others_lines_though_a_resume_is_killed_as_it_changes_that() {
+    for call in ["pwrite64", "ftruncate", "write"] {
+        let job = cut_after_command("echo own >>data");
+        let resume = format!("{}/bin/regrow resume --no-start job", regrow_tests::staged_build().display());
+        let strike = format!("strace -f -o trace -P $PWD/data -e inject={call}:signal=KILL");
+        let line = format!("echo one >>data; {strike} {resume} 2>>data; echo other >>data; {resume} 2>>data");
+        crate::copied_jobs::shell(&job, &line);
+        assert!(fs::read_to_string(job.path("trace")).unwrap().contains("killed by SIGKILL"), "{call}");
+        let log = fs::read_to_string(job.path("data")).unwrap();
+        let lines = Vec::from_iter(log.lines().filter(|it| !it.starts_with("regrow: ") && *it != "Killed"));
+        assert_eq!(lines, ["old", "one", "other"], "{call}");
+    }
+}
+
 /// `after_archive.c` has been stopped before it is told to `go`. Its `data` is 16 MiB of zeroes.
 fn stopped(options: &str, way: &str) -> Job {
     let mut job = Job::init(&format!("{options} --machines 5"), &Program::new("after_archive.c", way));

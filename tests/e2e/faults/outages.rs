@@ -153,15 +153,26 @@ fn a_program_that_has_been_cut_short_is_no_outage() {
 }
 
 /// None of its calls comes through Regrow.
+const UNWATCHED_READ: &str = r#"exec bash -c 'exec 1009<&-; exec "$0" beside read' "$0""#;
+
+fn output_of_an_unwatched_read() -> String {
+    in_a_child_and_a_script(&format!("unset LD_PRELOAD; {UNWATCHED_READ}")).next().unwrap().finish().stdout
+}
+
+#[test]
+#[should_panic(expected = "read has missed it")]
+fn known_issue_an_unwatched_command_waits_out_an_outage() {
+    let stdout = output_of_an_unwatched_read();
+    assert!(stdout.contains("read has found it"), "{stdout}");
+}
+
 #[test]
 fn an_outage_gives_its_error_to_an_unwatched_command_as_under_mpich() {
-    let command = r#"exec bash -c 'exec 1009<&-; exec "$0" beside read' "$0""#;
-    let cluster = in_a_child_and_a_script(&format!("unset LD_PRELOAD; {command}")).next().unwrap();
     let (directory, program) = (tempfile::tempdir().unwrap(), Program::new("outage.c", "command"));
-    std::fs::write(directory.path().join("command"), command).unwrap();
+    std::fs::write(directory.path().join("command"), UNWATCHED_READ).unwrap();
     let mut mpich = std::process::Command::new("mpiexec.mpich");
     mpich.args(["-n", "1"]).arg(&program.path).arg(&program.args).current_dir(&directory);
-    let stdout = cluster.finish().stdout;
+    let stdout = output_of_an_unwatched_read();
     assert!(stdout.contains("read has missed it"), "{stdout}");
     assert_eq!(stdout, regrow_tests::succeed(&mut mpich));
 }
