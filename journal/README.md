@@ -558,6 +558,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An edit that nobody had seen went with its disk](bugs/unseen-edit-goes-with-its-disk.md) | no survivor can know of it |
 | [A killed resume lost others' lines of a common log](bugs/killed-resume-loses-lines-of-a-common-log.md) | it cut the log before it wrote them again |
 | [A resume took back the user's `chmod`](bugs/resume-takes-back-the-users-chmod.md) | it set every attribute, whoever had changed it |
+| [A deleted scratch file could show no link on NFS](bugs/scratch-file-shows-no-link-on-nfs.md) | only if it cannot be made again there |
 | [Deleted files came back in another order](bugs/deleted-files-come-back-in-another-order.md) | no call puts a name at a chosen place |
 | [An open input that had been replaced halted every later recovery](bugs/replaced-input-halts-a-recovery.md) | only a resume used its copy |
 | [A calendar that was ahead could excuse an outsider's change](bugs/calendar-ahead-excuses-a-change.md) | no skew was allowed |

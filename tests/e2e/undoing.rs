@@ -403,7 +403,7 @@ fn a_log_that_ranks_share_with_the_resume_loses_only_their_later_lines() {
 
 #[test]
 fn a_common_log_keeps_others_lines_though_a_resume_is_killed_as_it_changes_that() {
-    for call in ["pwrite64", "ftruncate", "write"] {
+    for call in ["write", "ftruncate", "pwrite64"] {
         let job = cut_after_command("echo own >>data");
         let resume = format!("{}/bin/regrow resume --no-start job", regrow_tests::staged_build().display());
         let strike = format!("strace -f -o trace -P $PWD/data -e inject={call}:signal=KILL");

@@ -249,9 +249,16 @@ impl World {
         listing
     }
 
+    /// Those of things. One more is of the undo log itself.
     fn records(&self, cut: u64) -> Vec<PathBuf> {
-        let undo_log = self.undo().undo_log(cut);
-        undo_log.keys().unwrap().into_iter().map(|key| undo_log.path_of(key)).collect()
+        let (undo_log, own) = (self.undo().undo_log(cut), crate::record::Record::NotesAccess.key());
+        undo_log
+            .keys()
+            .unwrap()
+            .into_iter()
+            .filter(|&key| key != own)
+            .map(|key| undo_log.path_of(key))
+            .collect()
     }
 }
 
