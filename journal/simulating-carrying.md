@@ -6,7 +6,7 @@ small model, which shared no code with Regrow and had no corrections, checkpoint
 
     cargo run --release -p regrow-sim -- --readings                # holders fail while loggers hear nothing
     cargo run --release -p regrow-sim -- --readings --bug ignore-racks
-    cargo run --release -p regrow-sim -- scale --readings 4        # 512 machines: 12 minutes and 8 GB
+    cargo run --release -p regrow-sim -- scale --readings 4 --forget-safe   # 512 machines: 12 minutes and 8 GB
 
 ## Design
 

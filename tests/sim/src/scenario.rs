@@ -70,6 +70,8 @@ pub struct Scenario {
     /// Each trigger is armed when the fault before it has struck.
     pub faults: Vec<(Trigger, Fault)>,
     pub bug: Option<Bug>,
+    /// The checkers forget receipts once those are safe. That is quicker in a large job, and misses a gather that drops one.
+    pub forgets_safe: bool,
     pub trace: bool,
 }
 
@@ -108,6 +110,9 @@ pub struct Focus {
     /// Let every rank that reads clocks poll and choose too, rather than one in three
     #[arg(long, requires = "readings")]
     pub polls: bool,
+    /// Kill k or more machines at once in every run that is no marathon, rather than in three of a hundred
+    #[arg(long, conflicts_with = "diverging")]
+    pub massacre: bool,
     /// Order machines drained before some of the faults, and aim those at the drain
     #[arg(long, conflicts_with = "forecasts")]
     pub drains: bool,
@@ -176,6 +181,7 @@ impl Scenario {
             weather: Weather::default(),
             faults: Vec::new(),
             bug: None,
+            forgets_safe: false,
             trace: false,
         }
     }
@@ -372,7 +378,13 @@ impl Scenario {
         let mut add = |fault, rng: &mut Rng| {
             self.faults.insert(rng.between(0, self.faults.len()), (faults::trigger(rng), fault));
         };
-        match if focus.diverging { 5 } else { rng.below(100) } {
+        match if focus.diverging {
+            5
+        } else if focus.massacre {
+            0
+        } else {
+            rng.below(100)
+        } {
             0..3 => add(Fault::Massacre, rng),
             3 => add(Fault::DamageEveryCopy, rng),
             4 => {

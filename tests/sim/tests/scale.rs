@@ -19,6 +19,7 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         readings: 0,
         calm_steps: 20,
         model_consensus: false,
+        forget_safe: false,
         seed: 0,
     }
 }

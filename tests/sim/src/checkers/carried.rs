@@ -14,9 +14,6 @@ use regrow_protocol::{Destination, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-/// In a job of more ranks, a past forgets what is safe. Otherwise each would name every rank.
-const FEW_RANKS: u32 = 64;
-
 /// Where the receipts of each incarnation end that something depends on.
 type Past = Rc<BTreeMap<IncarnationId, u64>>;
 
@@ -236,7 +233,7 @@ fn merge(past: &mut Past, more: &Past, copies: &Copies, common: &Common) {
 
 fn forget_safe(past: &mut Past, copies: &Copies, common: &Common) {
     let is_unsafe = |&(&origin, &end): &(&IncarnationId, &u64)| end > copies.safe(origin);
-    if common.scenario.workload.ranks() > FEW_RANKS && !past.iter().all(|it| is_unsafe(&it)) {
+    if common.scenario.forgets_safe && !past.iter().all(|it| is_unsafe(&it)) {
         *past = Rc::new(past.iter().filter(is_unsafe).map(|(&origin, &end)| (origin, end)).collect());
     }
 }

@@ -297,6 +297,9 @@ pub struct Checkers {
     compared: compared::Compared,
     /// What each rank has shipped on lanes, and to whom and at which position, that is not yet part of its history.
     tentative: BTreeMap<Rank, Vec<TentativePiece>>,
+    /// How a replay has left its history beyond the limits, where all k holders of a receipt may be lost, and in its stream to
+    /// which rank. The job must halt, unless that rank has been restarted too.
+    parting: Option<(Violation, Option<Rank>)>,
     answer: answer::Answer,
     survivors: survivors::Survivors,
     durable: durable::Durable,
@@ -333,6 +336,7 @@ impl Checkers {
             ground: Default::default(),
             compared: Default::default(),
             tentative: Default::default(),
+            parting: None,
             answer: Default::default(),
             survivors: Default::default(),
             durable: Default::default(),
@@ -358,8 +362,6 @@ impl Checkers {
             }
             Fact::BeyondLimits => {
                 self.common.is_beyond_limits = true;
-                // All k holders of a receipt may be lost, though every replica set can be read.
-                self.common.diverges |= self.common.scenario.carries();
             }
             _ => {}
         }
@@ -395,7 +397,13 @@ impl Checkers {
             self.redundancy.observe(fact, relied, common).map_err(Promise::RedundancyReturns.broken())?;
             self.durable.observe(fact, common).map_err(Promise::FreedAfterDurable.broken())?;
         }
-        self.check_history(fact)?;
+        self.check_history(fact).or_else(|violation| self.put_off(violation, fact))?;
+        if let Fact::Ended(Some(End { code: 0, .. })) = fact
+            && let Some((violation, to)) = self.parting.take()
+            && to.is_none_or(|to| self.common.incarnations[to as usize] == 0)
+        {
+            return Err(violation);
+        }
         let common = &self.common;
         // That bug is there to show that `answer` can fire.
         if common.scenario.bug != Some(crate::Bug::HideDivergence) {
@@ -408,6 +416,17 @@ impl Checkers {
         self.halting.observe(fact, common).map_err(Promise::HaltsOnlyBeyondLimits.broken())?;
         self.answer.observe(fact, common).map_err(Promise::SameAnswer.broken())?;
         self.output.observe(fact, common).map_err(Promise::OutputOnce.broken())
+    }
+
+    fn put_off(&mut self, violation: Violation, fact: &Fact) -> Result<(), Violation> {
+        let to = match *fact {
+            _ if !self.common.is_beyond_limits || !self.common.scenario.carries() => return Err(violation),
+            Fact::Appended { to: Destination::Rank(to), .. } => Some(to),
+            Fact::Appended { .. } | Fact::NewGround(_) => None,
+            _ => return Err(violation),
+        };
+        (self.parting, self.common.diverges) = (Some((violation, to)), true);
+        Ok(())
     }
 
     /// What leaves on a lane joins its rank's history once all that it depends on is safe. Until then it may be lost

@@ -71,6 +71,9 @@ pub struct Trial {
     /// Model Raft and gossip. Otherwise each machine has its own ledger, and 10,000 of those need over 60 GiB
     #[arg(long)]
     pub model_consensus: bool,
+    /// Have the checkers forget receipts that are safe. With readings, a large job needs that, but it hides a gather that drops one
+    #[arg(long)]
+    pub forget_safe: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -133,6 +136,7 @@ impl Trial {
         workload.linger(0);
         Ok(Scenario {
             seed: self.seed,
+            forgets_safe: self.forget_safe,
             machines: self.machines + self.spares,
             spares: self.spares,
             racks: self.racks.max(1),
