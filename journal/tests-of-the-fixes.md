@@ -32,7 +32,6 @@ Most finds of those who read the fixes came from the fixes themselves. The worst
 ## Not yet tried by anyone else
 
 - The fixes for moved directories, shared offsets, replaced inputs, `drain`, `join` and stopped ranks.
-- The changes to the input on a dead mount in `faults::outages`, to `beside.sh`, to `leavings` in `races.c`, to the test of a watched companion, and to the reason that is expected of `block_timers.c growing`.
 - The fixes for the last three rows' finds, the rounds that are only for logs, and a `mkdir` that elects one rank of each node.
 - The changes to `full_disks_are_passed_over_and_their_machines_can_still_restore_ranks`, to `block_timers.c`, and to the test whose program dies before `MPI_Init`, which now waits for its script's change.
 - The change to `a_resumed_job_halts_if_somebody_else_has_changed_or_replaced_a_large_mapped_file`. It now deletes the original, since a rank follows one that has only been renamed.
