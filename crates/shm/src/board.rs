@@ -95,6 +95,7 @@ struct Layout {
     home: [u8; LONGEST_ENCODED],
     companions: companions::Part,
     cpu_limit: u32,
+    script_alarm: u64,
 }
 
 macro_rules! at {
@@ -304,6 +305,18 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_cpu_limit(&self, seconds: u32) {
         self.set_word(at!(cpu_limit), seconds.min(self.cpu_limit().unwrap_or(seconds)).saturating_add(1));
+    }
+
+    /// When the first timer of a process that waits for the rank expires, by [`crate::clock`].
+    pub fn script_alarm(&self) -> Option<Duration> {
+        Some(self.long_word(at!(script_alarm))).filter(|&at| at != 0).map(Duration::from_nanos)
+    }
+
+    pub fn set_script_alarm(&self, at: Option<Duration>) {
+        self.set_long_word(
+            at!(script_alarm),
+            at.map_or(0, |at| at.as_nanos().try_into().unwrap_or(u64::MAX)),
+        );
     }
 
     /// The signal of which such a rank has died. Behind a script, only its parent would know.

@@ -2,6 +2,7 @@
 //! memory and so in its checkpoints. A restored rank has no ancestors. As it exits, it hands the images to
 //! `regrow __finish`, which restores each in turn.
 
+use super::alarm::Alarm;
 use super::companions::Companions;
 use super::image::{self, REFUSAL};
 use super::sharing::{Command, Named, are_distinct, argument, descriptors, outlets, pipe_at};
@@ -99,6 +100,7 @@ pub struct Images {
     gone: Option<String>,
     /// One of them has gone on since, and the latest capture did not find it back in its wait.
     is_outdated: bool,
+    alarm: Alarm,
 }
 
 impl Script {
@@ -122,6 +124,17 @@ impl Script {
     /// Why a failure would halt the job, though an archive can be made.
     pub fn hindrance(&self) -> Option<String> {
         matches!(self, Script::Kept(Ok(images)) if images.is_outdated).then(|| MOVED_ON.into())
+    }
+
+    /// Whether it lives, and has been captured.
+    pub(super) fn has_images(&self) -> bool {
+        matches!(self, Script::Kept(Ok(_)))
+    }
+
+    fn doubt_missed_alarm(&mut self) {
+        if let Script::Lost(images) = self {
+            images.alarm.doubt_if_missed();
+        }
     }
 
     fn has_lost_pipe(&self, companions: &Companions) -> bool {
@@ -193,6 +206,7 @@ impl Session<'_> {
             self.keep_companions();
         }
         self.follow_offsets();
+        self.outside.script.doubt_missed_alarm();
         if let Script::Kept(Ok(images)) = &mut self.outside.script {
             images.named.iter_mut().for_each(Named::keep_if_deleted);
         }
@@ -308,6 +322,7 @@ impl Session<'_> {
                 children,
                 gone: None,
                 is_outdated: false,
+                alarm: Alarm::of_script(),
             })
         });
         if let Err(reason) = &images {
@@ -406,6 +421,7 @@ impl Session<'_> {
                     .into(),
             );
         }
+        self.outside.script.doubt_missed_alarm();
         board().note_rank_left();
         if matches!(self.outside.script, Script::Lost(_))
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)

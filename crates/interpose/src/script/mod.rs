@@ -11,6 +11,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+mod alarm;
 mod changes;
 pub mod companions;
 mod family;

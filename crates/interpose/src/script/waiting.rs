@@ -297,6 +297,7 @@ fn leave_image() -> bool {
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
     die_with_parent();
     super::tee::take_over_in_script();
+    super::alarm::publish();
     let mut others = family::children(own);
     let digest = digest(&others);
     let is_parent = others.extract_if(.., |child| *child == above_rank).count() == 1;

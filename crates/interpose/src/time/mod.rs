@@ -60,6 +60,11 @@ pub fn now_for_any_thread() -> Duration {
     trail::follow_reading(c_int::MAX, unrecorded::elapsed(Source::Job))
 }
 
+/// The same for Regrow's own use, by the thread that has the receipts.
+pub fn unshown_job_time() -> Duration {
+    timeline::now(Source::Job)
+}
+
 /// The kernel's count of processor time.
 pub fn of_process() -> Duration {
     Duration::from_nanos(readings::measure(Source::Process, 0)[0])

@@ -191,7 +191,9 @@ fn describe_pipes(held: &[(Holder, Where)]) -> Result<(Vec<Pipe>, Vec<Level>), O
 impl Session<'_> {
     pub(in crate::script) fn keep_companions(&mut self) {
         let companions = &mut self.outside.companions;
-        let is_any = self.outside.detached.is_some() || !companions.spares.is_empty();
+        // The script's images may still expect one that has ended.
+        let was_any = self.outside.background.hindrance().is_some() && self.outside.script.has_images();
+        let is_any = self.outside.detached.is_some() || !companions.spares.is_empty() || was_any;
         if !is_any && board().companions_epoch() == 0 {
             return companions.refusal = None;
         }
