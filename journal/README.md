@@ -704,6 +704,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The log of `tee` lost lines with no failure](bugs/log-of-tee-loses-lines.md) | the rank wrote at an offset while its script appended, and traced programs were not copied; partly open |
 | [A halt blamed the start for a later deed](bugs/halt-blames-the-start.md) | the file of the start's fence outlasts the first checkpoint |
 | [A test's static wrapper ended before its rank](bugs/test-wrapper-waits-for-any-child.md) | it waited for any child, and had an older one |
+| [A helper that had ended spoilt every later recovery](bugs/ended-helper-spoils-recoveries.md) | the script's old images still expected it |
+| [A restored rank runs past its `timeout`](bugs/restored-rank-has-no-timeout.md) | its script has no process; now a doubt, and open |
+| [A command that is rebuilt runs as the new build](bugs/rebuilt-command.md) | only the rank's and its script's code is kept, and MPICH does the same; open |
+| [A command that is killed as it appends on NFS stalls the others](bugs/command-killed-in-its-turn.md) | only its own computer can see that it has gone; open |
 | [A static command spoilt every later recovery](bugs/static-command-spoils-a-recovery.md) | nothing showed what it had done; it is now traced |
 | [Boehm's collector crashed a rank with threads](bugs/collector-scans-regrows-stack.md) | its handler ran on a stack of Regrow's |
 | [AddressSanitizer died at a checkpoint](bugs/sanitizer-dies-at-a-checkpoint.md) | the capture used its `memmove` |

@@ -9,6 +9,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 | The all-to-all on 256 machines, the slow repair there, and the healthy machines that 512 daemons lost | They need that size |
 | The goals of speed and size | They are measured by `bench/`, and a test must not rest on timing |
 | What was seen once | No cause is known, so there is nothing to repeat |
+| A halt for a long here-document | An independent test saw it, but 30 tries with 0.1 to 15 MB did not: on descriptors 0 and 3, from the wrapper and the launcher, with and without `exec`, read early or late, through a kill, a lost machine and a resume. NFS and a second computer were not tried |
 | The advisory for `protobuf` | `make advisories` shows it, and needs the network |
 
 ## There was no time
@@ -24,7 +25,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A daemon's growth with each loss.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
 - A pointer into two or three small records, which needs gfortran 13 or later.
-- A listing of the rank's own descriptors, and a long here-document. An independent test showed each.
+- [A command that is killed as it appends on NFS](bugs/command-killed-in-its-turn.md), which needs the emulated computer.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
 - What `regrow drain` says of the batch host, and the failures under Slurm that end a job.
 - The loss of a rack that is not named, or is too large.

@@ -15,6 +15,10 @@ Each capture of the rank reads those offsets anew (`follow_offsets`): from the s
 
 A trusted helper is in no checkpoint, and may write after one. If it shares a description that stands at the end of its file, the restored script goes on at the end as it is then.
 
+## Still open
+
+A trusted helper that shares the *rank's* description (`known_issue_a_restored_rank_keeps_what_a_trusted_helper_has_written_to_its_log`). The rank cannot go on at the end of the file: a run of its writes has no receipts, so the bytes beyond its last known offset may be its own, which replay must put in the same place.
+
 ## Test
 
 `a_restored_wrapper_writes_on_after_the_lines_of_a_helper_that_has_ended` and `a_restored_wrapper_keeps_what_a_trusted_helper_has_written_since_the_checkpoint`, in `companions`.

@@ -134,6 +134,55 @@ fn a_restored_wrapper_keeps_what_a_trusted_helper_has_written_since_the_checkpoi
     assert_eq!(job.stop().read("log"), AROUND_THE_HELPER);
 }
 
+/// No checkpoint can hold the helper, since it shares its place in `log` with the program.
+#[test]
+fn a_helper_that_could_not_be_captured_hinders_no_recovery_once_it_has_ended() {
+    let helper = "(until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo from the helper; exit 3)";
+    let mut job = behind(&format!(r#"exec >log; {helper} & "$@"; wait $!; echo $?"#), OFTEN);
+    let_helper_end(job.wait_for_warning("running in the background"));
+    let rank = job.process_of(0);
+    let children = format!("task/{0}/children", rank.parent().unwrap());
+    let script = regrow_tests::Process::find(rank.parent().unwrap()).unwrap();
+    job.wait("the helper to end", |_| (script.read(&children).trim() == rank.pid.to_string()).then_some(()));
+    after_checkpoints(after_checkpoints(&mut job)).kill_rank(0).wait_for_recovery();
+    let outcome = job.stop();
+    let lines = (1..=outcome.read("count").parse().unwrap()).map(|it: u32| format!("line {it}\n"));
+    assert_eq!(outcome.read("log").replacen("from the helper\n", "", 1), String::from_iter(lines) + "3\n");
+}
+
+#[test]
+#[should_panic(expected = "the helper's line has been written over")]
+fn known_issue_a_restored_rank_keeps_what_a_trusted_helper_has_written_to_its_log() {
+    let script = r#"exec >log; sh helper & "$@""#;
+    let options = "-n 1 --machines 1 --trust helper --checkpoint-every 1h";
+    let mut job = Job::init(options, &Program::new("errands.c", "").through("starting.sh"));
+    std::fs::write(job.path("script"), script).unwrap();
+    std::fs::write(
+        job.path("helper"),
+        "until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo from the helper",
+    )
+    .unwrap();
+    job.start_nodes(1).attach().wait_for_checkpoints(1);
+    let_helper_end(&mut job).kill_rank(0).wait_for_recovery();
+    crate::undoing::give_errand(&job, 0, ": >ran");
+    job.wait_for_file("ran");
+    assert_eq!(
+        job.stop().read("log"),
+        "from the helper\ndone 0\n",
+        "the helper's line has been written over"
+    );
+}
+
+/// A real limit might expire before the failure. So this timer expires each second, and does nothing.
+#[test]
+fn a_job_does_not_succeed_if_a_restored_rank_has_run_past_a_timer_of_its_wrapper() {
+    let limit = r#"($event, $id, $time) = (pack("qiix48", 0, 0, 1), pack("i", 0), pack("q4", 1, 0, 1, 0));
+        syscall 222, 1, $event, $id; syscall 223, unpack("i", $id), 0, $time, 0; exit system @ARGV"#;
+    let mut job = behind(&format!(r#"perl -e '{limit}' "$@""#), OFTEN);
+    job.kill_rank(0).wait_for_warning("has run past a time limit of its script");
+    job.stop_with_doubt("has run past a time limit of its script");
+}
+
 #[test]
 fn the_log_of_tee_has_what_the_wrapper_prints_while_the_program_runs() {
     let watch = "while kill -0 $! 2>&-; do sleep 0.05; echo look $((++n)); done";

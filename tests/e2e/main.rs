@@ -90,4 +90,5 @@ mod unwatched;
 mod user_signals;
 mod watching;
 mod whole_seconds;
+mod wrapped_habits;
 mod wrappers;
