@@ -32,7 +32,7 @@ The builds ran by turns on 32 cores (AMD EPYC), with `bench/same-cores build ROW
 | `losses` | Open MPI's | 1.79, 1.33, 1.43 | 1.48, 1.33, 1.38 |
 
 Only `testall` is clearly slower, by what holding sends for polls had cost already. The host was busy in the first turn: the later build's cores waited 15 s for it.
-Encrypting long messages was not timed, nor were the later fixes to files and undo records.
+Encrypting long messages was not timed.
 
 ## Recoveries in place of halts
 
@@ -50,4 +50,25 @@ These have every fix up to 8efdabed, among them the recorded cycle counter, the 
 
 The later build was slower on `named` in each turn, by 2% to 9%, and lost more at a checkpoint. The first run of the earlier build had so slow a start that its loss came out negative.
 In two runs in the emulated computer, on a loaded host, a command's appends on NFS took 4 to 9 times as long with their turns as at f42da090.
-The turns for shared offsets, and the records for running a command again, were not timed.
+
+## Files and commands
+
+These have every fix up to 3b134063, among them the undo records, the turns for shared offsets and the records for running a command again. The builds ran by turns on 32 cores (AMD EPYC), on a local disk.
+
+| `bench/files build --turns 1`, in ms | 917f4ba3 | 3b134063 |
+|---|--:|--:|
+| `netcdf-classic` | 666, 442, 642 | 444, 507, 495 |
+| `netcdf-4-small` | 445, 335, 335 | 469, 358, 336 |
+| `formatted-small` | 377, 355, 514 | 504, 447, 328 |
+| `stdio-line` | 217, 163, 215 | 186, 179, 199 |
+| `append-line` | 178, 177, 194 | 214, 185, 170 |
+| `new-files-small` | 364, 273, 334 | 440, 425, 393 |
+| `replace-small` | 775, 566, 623 | 763, 901, 730 |
+| `shared-small` | 331, 248, 287 | 294, 394, 392 |
+| `python-text-small` | 317, 249, 248 | 300, 443, 293 |
+| `input` | 188, 128, 107 | 104, 164, 135 |
+| `input-small` | 670, 378, 348 | 479, 587, 483 |
+| `input-protected` | 305, 297, 282 | 466, 570, 437 |
+| One of 200 calls of `system("cp in out && gzip -f out")`, with 109 kB and a barrier of two ranks after each | 34.6, 31.7, 31.3 | 43.7, 45.5, 39.8 |
+
+Three rows lie wholly outside the earlier build's runs. By their medians, new files take 1.3 times as long, a write-protected input 1.6 times, and a command 1.4 times.
