@@ -620,6 +620,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Root's order for one user's job reached another's](bugs/root-follows-a-link-to-another-users-job.md) | a link led to the other job's key |
 | [A resume kept what children had written through one descriptor](bugs/shared-offset-hides-writes-from-a-resume.md) | they moved each other's offset between the record and the write |
 | [A model's own rename hid an outdated job directory](bugs/rotation-hides-an-outdated-job-directory.md) | a renamed file was taken for a restored one |
+| [A moved run still reached the run that had taken its place](bugs/moves-that-were-not-followed.md) | subdirectories, second moves, the loader and relative paths |
 | [A moved run wrote into another, through a link or a parent](bugs/moved-run-writes-into-another.md) | only the text of a path was compared with the old one |
 | [The first call after a move took the old path](bugs/first-call-after-a-move-takes-the-old-path.md) | its path had been followed before the capture |
 | [A node rebooted before its daemon was up](bugs/slurm-node-reboots-before-its-daemon-is-up.md) | srun still had a connection to it, and killed every daemon |

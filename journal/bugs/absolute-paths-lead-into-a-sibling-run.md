@@ -14,4 +14,4 @@ The resume notes where each such directory has gone, and ranks, scripts and comm
 
 ## Test
 
-`between_legs::absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_path`
+`between_legs::moves::absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_path`

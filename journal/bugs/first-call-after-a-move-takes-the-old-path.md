@@ -14,4 +14,4 @@ A call notes the leg in which it followed its paths. If that has changed once th
 
 ## Test
 
-`between_legs::a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory`.
+`between_legs::moves::a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory`.

@@ -10,10 +10,10 @@ A path followed a move only if its text began with the directory's old, canonica
 
 ## Fix
 
-In a job that has been moved, an absolute path is resolved one link or `..` at a time, and each spelling is tried. That costs such a job one `readlink` for each part. Each leg notes the ids of the directories above its working directories, so that a resume finds the highest that has moved. Equal names alone would have been a guess.
+In a job that has been moved, an absolute path is resolved one link or `..` at a time, and each spelling is tried. That costs such a job one `readlink` for each part. Each archive notes the ids of the directories above those that ranks have open, so that a resume finds the highest that has moved. Equal names alone would have been a guess.
 
-**Still open:** a relative path is not followed, since in replay the directory that it starts from may be a stand-in. GNU's `mkdir -p` walks down an absolute path by relative steps.
+[More ways round it](moves-that-were-not-followed.md) were found later.
 
 ## Test
 
-`between_legs::a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory`, and the test after it.
+`between_legs::moves::a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory`, and the test after it.

@@ -1,5 +1,6 @@
 //! What a resume does if the job directory, the files or the computer have changed since the last leg.
 
+mod moves;
 mod random;
 
 use crate::copied_jobs::shell;
@@ -52,89 +53,6 @@ fn a_job_directory_from_just_after_an_archive_is_refused_once_the_open_outputs_h
     job.wait_for_growth("out/log0").cut_all_power();
     shell(&job, "rm -r job/undo/[0-9]* job/tallies");
     job.assert_refuses("resume job --check", OUTDATED);
-}
-
-#[test]
-fn absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_path() {
-    let top = tempfile::tempdir().unwrap();
-    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
-    let make = |name: &str| fs::create_dir(at("run")).and_then(|()| fs::write(at("run/name"), name)).unwrap();
-    make("own\n");
-    let mut job = Job::run(&format!("{ONE} --cwd {}", at("run").display()), &Program::new("absolute.c", ""));
-    job.wait_for_line("round").stop_with_archive();
-    fs::rename(at("run"), at("first")).unwrap();
-    make("sibling\n");
-    job.resume("").wait_for_line("round").stop_with_archive();
-    fs::rename(at("first"), at("second")).unwrap();
-    job.resume("").wait_for_line("round");
-    fs::write(at("second/stop"), "").unwrap();
-    let rounds = job.finish().with_whole_output().stdout.lines().count();
-    for name in ["second/by-rank", "second/by-command"] {
-        assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
-    }
-    assert_eq!(fs::read_dir(at("run")).unwrap().count(), 1);
-}
-
-#[test]
-fn a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory() {
-    for (given, moved) in
-        [("all/run", "all/run"), ("link/run", "all/run"), ("all/out/../run", "all/run"), ("all/out", "all")]
-    {
-        let top = tempfile::tempdir().unwrap();
-        let at = |name: &str| top.path().canonicalize().unwrap().join(name);
-        let make = |file: &str| {
-            ["all/run", "all/out"].iter().for_each(|it| fs::create_dir_all(at(it)).unwrap());
-            fs::write(at(given).join(file), "").unwrap();
-        };
-        std::os::unix::fs::symlink("all", at("link")).unwrap();
-        make("own");
-        // An equal directory in its place would be a copy of it.
-        fs::write(at("all/run/input"), "").unwrap();
-        let within = at(given).canonicalize().unwrap().strip_prefix(at(moved)).unwrap().join("stop");
-        let program = Program::new("by_path.c", at(given).to_str().unwrap());
-        let mut job = Job::run(&format!("{ONE} --cwd {}", at("all/run").display()), &program);
-        job.wait_for_line("ready").stop_with_archive();
-        fs::rename(at(moved), at("first")).unwrap();
-        make("stop");
-        job.resume("").status();
-        job.stop_with_archive();
-        fs::rename(at("first"), at("second")).unwrap();
-        job.resume("").status();
-        fs::write(at("second").join(within), "").unwrap();
-        job.finish();
-        assert!(at(given).join("stop").exists(), "{given}");
-    }
-}
-
-/// The job is stopped in `run`, which then becomes `first`, and another `run` is made.
-fn moved_away() -> Job {
-    let job = Job::init("-n 1", &Program::new("errands.c", ""));
-    let regrow = regrow_tests::staged_build().join("bin/regrow");
-    let (regrow, program) = (regrow.display(), Program::new("errands.c", "").path);
-    shell(
-        &job,
-        &format!(
-            "mkdir run && cd run && echo true >errand.0 && ln -s $PWD/linked link || exit; \
-             {regrow} run --job ../own -n 1 --on-event 'touch told' -- {} >../log & \
-             until grep -qs done ../log; do kill -0 $! && sleep 0.1 || exit; done; {regrow} stop ../own; wait; \
-             echo \"mkdir -p $PWD/made; touch $PWD/link stop\" >errand.1; rm told; \
-             cd .. && mv run first && mkdir run && {regrow} resume own",
-            program.display()
-        ),
-    );
-    job
-}
-
-#[test]
-fn a_move_is_followed_by_the_command_for_events_and_by_a_link_within_the_directory() {
-    let job = moved_away();
-    assert!(job.path("first/told").exists() && job.path("first/linked").exists());
-}
-
-#[test]
-#[should_panic(expected = "was made in the other run")]
-fn known_issue_a_command_that_walks_down_an_old_path_follows_a_directory_that_was_moved() {
-    assert!(!moved_away().path("run/made").exists(), "the directory was made in the other run");
 }
 
 /// `sharers.c` is told these.

@@ -3,6 +3,7 @@
 use crate::aliases::{LIBRARY, is_mpi};
 use crate::form::{Interpreter, interpreter};
 use crate::{Form, Name, Store};
+use regrow_undo::copies::moved::Moves;
 use regrow_undo::outage::may_pass;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
@@ -60,12 +61,23 @@ pub(crate) struct Asker {
 pub struct Resolver {
     pub(crate) store: Store,
     created: SystemTime,
+    moves: Moves,
 }
 
 impl Resolver {
     /// The job was `created` then.
     pub fn new(store: Store, created: SystemTime) -> Resolver {
-        Resolver { store, created }
+        Resolver { store, created, moves: Moves::default() }
+    }
+
+    /// Pins stay under the paths that processes use, and the files are sought where those lead now.
+    pub fn following(self, moves: Moves) -> Resolver {
+        Resolver { moves, ..self }
+    }
+
+    /// Whether `path` no longer leads to the file that was pinned.
+    fn leads_elsewhere(&self, path: &Path, pinned: &Name) -> bool {
+        fs::canonicalize(path).is_ok_and(|now| now != self.moves.of(pinned.origin()))
     }
 
     /// Pins a file before the job starts. `original` has its contents.
@@ -102,28 +114,30 @@ impl Resolver {
         {
             return Ok(Found::Kept(name));
         }
+        let moved = &self.moves.through_links(path);
         // No alias helps a program that names its MPI by a path.
         let examine = |store, in_outage| match form == Form::Plain && path != LIBRARY && is_mpi(path) {
             true => self.find(Asker { may_have_made: false, ..asker }, LIBRARY.as_ref(), form),
-            false => examine(store, path, form, in_outage),
+            false => examine(store, moved, form, in_outage),
         };
-        let present = fs::metadata(path).ok();
+        let present = fs::metadata(moved).ok();
         let is_new = present.as_ref().is_some_and(|it| self.is_new(it));
         // A link on the way may have been changed to lead to another old file.
         let leads_elsewhere = || {
             let pinned = self.store.pinned(path, form).ok().flatten();
-            pinned.is_some_and(|pinned| fs::canonicalize(path).is_ok_and(|now| now != pinned.origin()))
+            pinned.is_some_and(|pinned| self.leads_elsewhere(moved, &pinned))
         };
         // What lies under /proc is another file in each process.
         if path.starts_with("/proc") || asker.may_have_made && (is_new || leads_elsewhere()) {
             return examine(&self.store, false);
         }
-        if let Some(stand_in) = self.stand_in(asker, path) {
+        if let Some(stand_in) = self.stand_in(asker, moved) {
             return self.store.known(path, form).map_or_else(|| examine(stand_in, true), Ok);
         }
         // A loader tries many paths that have led nowhere since the job began, and each would cost requests to a file server.
         let has_stayed_absent = || {
-            path.ancestors()
+            moved
+                .ancestors()
                 .find_map(|it| fs::symlink_metadata(it).ok())
                 .is_some_and(|it| it.is_dir() && !self.is_new(&it))
         };
@@ -170,7 +184,8 @@ impl Resolver {
         let (found, path) = (self.find(asker, path, Form::Plain)?, asker.absolute(path)?);
         let pinned = self.store.pinned(&path, Form::Plain)?.filter(|it| found == Found::Kept(it.clone()));
         let has_changed = pinned.as_ref().is_some_and(|pinned| {
-            let is_elsewhere = fs::canonicalize(&path).is_ok_and(|it| it != pinned.origin());
+            let path = self.moves.through_links(&path);
+            let is_elsewhere = self.leads_elsewhere(&path, pinned);
             fs::metadata(&path).is_ok_and(|it| it.is_file() && (is_elsewhere || self.is_new(&it)))
                 && File::open(&path)
                     .and_then(|file| Store::name_of(&file, Form::Plain))

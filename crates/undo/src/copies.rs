@@ -74,6 +74,13 @@ impl AtCut {
     }
 }
 
+fn cause_of(error: Error) -> io::Error {
+    match error {
+        Error::Io { cause, .. } => cause,
+        other => io::Error::other(other),
+    }
+}
+
 /// A rank in a container has other paths than its daemon.
 pub(crate) fn mount_namespace() -> Option<u64> {
     rustix::fs::stat(c"/proc/self/ns/mnt").ok().map(|it| it.st_ino)
@@ -103,6 +110,10 @@ impl OpenFile {
 
     pub fn writable(self, is_writable: bool) -> OpenFile {
         OpenFile { is_writable, ..self }
+    }
+
+    fn is_directory_outside_job(&self) -> bool {
+        [self.at_cut, self.after_cut].contains(&AtCut::Directory) && as_path(&self.path).is_absolute()
     }
 
     fn is_output(&self) -> bool {
@@ -194,15 +205,16 @@ impl Undo {
                 ..file.clone()
             })
         };
-        files.iter().map(look_at).collect()
+        let files = files.iter().map(look_at).collect::<io::Result<Vec<_>>>()?;
+        for directory in files.iter().filter(|it| it.is_directory_outside_job()) {
+            self.note_directories_above(as_path(&directory.path)).map_err(cause_of)?;
+        }
+        Ok(files)
     }
 
     /// Call before archive `cut` is made valid.
     pub fn note_published(&self, cut: u64) -> io::Result<()> {
-        self.set_bound(PUBLISHED, cut).map_err(|error| match error {
-            Error::Io { cause, .. } => cause,
-            other => io::Error::other(other),
-        })
+        self.set_bound(PUBLISHED, cut).map_err(cause_of)
     }
 
     /// Whether these records have been copied, emptied or restored since the job last ran.

@@ -18,7 +18,7 @@ pub mod ssh;
 use crate::args::MachineOptions;
 use crate::console::{Console, Ending};
 use crate::signals::Signals;
-use crate::words::{Result, refusal, say};
+use crate::words::{Result, say};
 use daemons::Daemons;
 use regrow_job::JobDir;
 use regrow_protocol::Time;
@@ -55,11 +55,8 @@ pub fn launch(
     // A default store is this leg's alone, and of no use once its daemons are gone.
     let store = OwnStore(job);
     if job.description().protection {
-        let undo = regrow_undo::Undo::in_job(job.path());
         // Without this a resume leaves that log whole, or refuses.
-        let _ = undo.list_own_output();
-        let working = job.description().programs.iter().map(|it| it.cwd.as_path());
-        undo.note_directories_above(working).map_err(|cause| refusal!("{cause}"))?;
+        let _ = regrow_undo::Undo::in_job(job.path()).list_own_output();
     }
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).for_each(|it| it.warn());

@@ -1,6 +1,6 @@
-//! Makes the absolute paths of a rank, its script and its children follow the [directories that were moved](regrow_undo::copies::moved).
+//! Makes the paths of a rank, its script and its children follow the [directories that were moved](regrow_undo::copies::moved).
 
-use crate::files::{parent, second_place};
+use crate::files::{Place, parent, path_of, second_place};
 use crate::syscall::{Returned, Syscall};
 use regrow_shm::Board;
 use regrow_undo::copies::moved::Moves;
@@ -36,18 +36,22 @@ fn follow_paths(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     if !crate::threads::is_inside() {
         FOLLOWED_IN_LEG.set(None);
     }
-    let places = crate::route::place_of(call).into_iter().chain(second_place(call)).map(|it| it.argument);
-    for argument in places.chain((call.number == libc::SYS_execve).then_some(0)) {
-        if let Some(path) =
-            Some(call.path(argument)).filter(|it| it.starts_with(b"/")).and_then(|it| moved(call, it))
-        {
-            call = call.with(argument, paths.push_mut(path).as_ptr() as usize);
+    for place in places(call) {
+        if let Some(path) = moved(call, place) {
+            call = call.with(place.argument, paths.push_mut(path).as_ptr() as usize);
         }
     }
     call
 }
 
-fn moved(call: Syscall, path: &[u8]) -> Option<CString> {
+fn places(call: Syscall) -> impl Iterator<Item = Place> {
+    let program =
+        (call.number == libc::SYS_execve).then_some(Place { directory: libc::AT_FDCWD, argument: 0 });
+    [crate::route::place_of(call), second_place(call), program].into_iter().flatten()
+}
+
+fn moved(call: Syscall, place: Place) -> Option<CString> {
+    let path = Some(call.path(place.argument)).filter(|it| !it.is_empty())?;
     let board = Board::lent().or_else(Board::inherited)?;
     let leg = board.leg();
     if !crate::threads::is_inside() {
@@ -67,7 +71,16 @@ fn moved(call: Syscall, path: &[u8]) -> Option<CString> {
             &known.1
         }
     };
-    let moved = moves.as_ref()?.follow_through_links(path, follows_last_link(call))?;
+    let moves = moves.as_ref()?;
+    let path = if path.starts_with(b"/") {
+        path.to_vec()
+    } else {
+        // A directory that the process has is the one that it means, even under an old path.
+        let start =
+            Some(path_of(place.directory)).filter(|it| it.starts_with(b"/") && moves.follow(it).is_none())?;
+        [&start[..], b"/", path].concat()
+    };
+    let moved = moves.follow_through_links(&path, follows_last_link(call))?;
     // The job directory itself may have been put under the old path.
     CString::new(moved).ok().filter(|_| !path.starts_with(&[parent(&board.undo()), b"/"].concat()))
 }

@@ -3,15 +3,14 @@
 //!
 //! ```text
 //! JOB/undo/moved   each old path, and where it now leads
-//! JOB/undo/above   the id of each directory above a working directory, as the latest leg found them
+//! JOB/undo/above/  a mark for each directory that has been above an open one, named by its id and its path then
 //! ```
 
-use crate::copies::{AtCut, OpenFile};
-use crate::identity::FileId;
+use crate::copies::OpenFile;
 use crate::inputs::SEARCH;
 use crate::recording::found;
 use crate::rollback::past::identify;
-use crate::{Error, Undo, as_path, directory, undo_log};
+use crate::{Error, Undo, as_path, directory, record, undo_log};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -68,6 +67,21 @@ impl Moves {
         read(&as_path(undo).join(MOVED))
     }
 
+    /// These moves, and then the `later` ones, whose paths are as these have left them.
+    fn then(&self, later: &Moves) -> Moves {
+        let mut all = later.0.clone();
+        for (from, to) in &self.0 {
+            for (inner, new) in &later.0 {
+                if let Ok(rest) = as_path(inner).strip_prefix(as_path(to)) {
+                    all.insert(ending_like(b"", as_path(from).iter().chain(rest).collect()), new.clone());
+                }
+            }
+        }
+        all.extend(self.0.iter().map(|(from, to)| (from.clone(), later.follow(to).unwrap_or(to.clone()))));
+        all.retain(|from, to| from != to);
+        Moves(all)
+    }
+
     /// Where `path` leads.
     pub fn of(&self, path: &Path) -> PathBuf {
         self.follow(path.as_os_str().as_bytes()).map_or_else(|| path.into(), |it| as_path(&it).into())
@@ -96,6 +110,13 @@ impl Moves {
         }
         moved
     }
+
+    /// Where the file is that `path` names.
+    pub fn through_links(&self, path: &Path) -> PathBuf {
+        let moved =
+            (!self.0.is_empty()).then(|| self.follow_through_links(path.as_os_str().as_bytes(), true));
+        moved.flatten().map_or_else(|| path.into(), |it| as_path(&it).into())
+    }
 }
 
 impl Undo {
@@ -115,60 +136,63 @@ impl Undo {
         self.store_moves(&moves)
     }
 
-    /// Call as a leg begins. If a working directory is moved later, this tells whether those above it have moved with it.
-    pub fn note_directories_above<'a>(&self, working: impl Iterator<Item = &'a Path>) -> Result<(), Error> {
-        let (moves, mut ids) = (self.moves()?, BTreeMap::new());
-        for path in working.map(|it| it.as_os_str().as_bytes()) {
-            let moved = moves.follow_through_links(path, true);
-            let path = as_path(moved.as_deref().unwrap_or(path)).canonicalize().unwrap_or_default();
-            for above in path.ancestors().skip(1).map(|it| it.as_os_str().as_bytes()) {
-                ids.extend(identify(above)?.map(|(_, id)| (above.to_vec(), id)));
+    /// The mark which says that the directory now at `present` has been at `path`.
+    fn mark_of_place(&self, present: &Path, path: &Path) -> Result<Option<PathBuf>, Error> {
+        let id = identify(present.as_os_str().as_bytes())?.map(|(_, id)| id);
+        Ok(id.map(|id| self.directory.join(format!("{ABOVE}/{:032x}", record::digest(&(id, path))))))
+    }
+
+    /// If `open` is moved later, this tells whether the directories above it have moved with it.
+    pub(super) fn note_directories_above(&self, open: &Path) -> Result<(), Error> {
+        let marks = self.directory.join(ABOVE);
+        for above in open.ancestors().skip(1) {
+            if let Some(mark) = self.mark_of_place(above, above)?.filter(|it| !regrow_nfs::exists(it)) {
+                let make = || {
+                    directory::make(&self.directory).and_then(|_| directory::make(&marks))?;
+                    std::fs::write(&mark, "")?;
+                    crate::sync(&marks).and_then(|()| crate::sync(&self.directory))
+                };
+                make().map_err(Error::io("create", &mark))?;
             }
         }
-        directory::make(&self.directory).map_err(Error::io("create", &self.directory))?;
-        self.replace(ABOVE, &postcard::to_stdvec(&ids).expect("a Vec has room"))
+        Ok(())
     }
 
     /// The highest directory that has moved, if `from` is now at `to`.
     fn whole_move<'a>(&self, mut from: &'a Path, mut to: &'a Path) -> Result<[&'a [u8]; 2], Error> {
-        let path = self.directory.join(ABOVE);
-        let ids: BTreeMap<Vec<u8>, FileId> =
-            read(&path).map_err(Error::io("read", path))?.unwrap_or_default();
         while let Some((old, new)) = from.parent().zip(to.parent())
             && old != new
             && from.file_name() == to.file_name()
-            && let Some((_, id)) = identify(new.as_os_str().as_bytes())?
-            && ids.get(old.as_os_str().as_bytes()) == Some(&id)
+            && self.mark_of_place(new, old)?.is_some_and(|it| regrow_nfs::exists(&it))
         {
             (from, to) = (old, new);
         }
         Ok([from, to].map(|it| it.as_os_str().as_bytes()))
     }
 
-    /// Call once the files are back. Gives each directory among `files` that has been moved since `cut`, from where and to where.
+    /// Call once the files are back. Gives each directory among `files` that has been moved since `cut`, or since an earlier
+    /// resume from there, from where and to where.
     pub fn note_moves(&self, cut: u64, files: &[OpenFile]) -> Result<Vec<[PathBuf; 2]>, Error> {
         let earlier = self.moves()?;
         let ([known, _], mut new) = (self.as_taken_up(cut, files)?, Moves::default());
-        let directories = known.iter().filter(|it| {
-            [it.at_cut, it.after_cut].contains(&AtCut::Directory)
-                && as_path(&it.path).is_absolute()
-                && !(it.is_on_own_disk && self.goes_on_remotely)
-        });
-        for (from, directory) in BTreeMap::from_iter(directories.map(|it| (&it.path, it))) {
+        let directories = known
+            .iter()
+            .filter(|it| it.is_directory_outside_job() && !(it.is_on_own_disk && self.goes_on_remotely));
+        for (from, directory) in
+            BTreeMap::from_iter(directories.map(|it| (earlier.of(as_path(&it.path)), it)))
+        {
             let is_it = |path: &Path| self.is_at(directory, path);
-            if !is_it(as_path(new.follow(from).as_ref().unwrap_or(from)))
-                && let Some(to) = self.search_for(as_path(from), directory, SEARCH, is_it)
+            if !is_it(&new.of(&from))
+                && let Some(to) = (Some(as_path(&directory.path).to_owned()).filter(|at_cut| is_it(at_cut)))
+                    .or_else(|| self.search_for(&from, directory, SEARCH, is_it))
             {
-                let [from, to] = self.whole_move(as_path(from), &to)?;
+                self.note_directories_above(&to)?;
+                let [from, to] = self.whole_move(&from, &to)?;
                 new.0.insert(from.into(), to.into());
             }
         }
-        // An earlier resume from this archive has noted where the same directories were then.
-        let kept = earlier.0.iter().filter(|(from, _)| !known.iter().any(|it| it.path == **from));
-        let kept = kept.map(|(from, to)| (from.clone(), new.follow(to).unwrap_or_else(|| to.clone())));
-        let all = Moves(kept.chain(new.0.clone()).filter(|(from, to)| from != to).collect());
-        if all != earlier {
-            self.store_moves(&all)?;
+        if !new.0.is_empty() {
+            self.store_moves(&earlier.then(&new))?;
         }
         Ok(new.0.iter().map(|(from, to)| [from, to].map(|it| as_path(it).into())).collect())
     }
@@ -185,6 +209,19 @@ mod tests {
             for top in [from, to] {
                 assert_eq!(moves.of(&Path::new(top).join("log")), Path::new(to).join("log"));
             }
+        }
+    }
+
+    #[test]
+    fn every_path_that_a_directory_has_had_leads_to_it_after_several_moves() {
+        let one = |from: &str, to: &str| Moves([(from.into(), to.into())].into());
+        let moves = one("/project", "/renamed").then(&one("/renamed/run", "/renamed/first"));
+        for old in ["/project/run/log", "/renamed/run/log", "/project/first/log"] {
+            assert_eq!(moves.of(old.as_ref()), Path::new("/renamed/first/log"));
+        }
+        let back = moves.then(&one("/renamed", "/project"));
+        for old in ["/project/run/log", "/renamed/run/log", "/renamed/first/log", "/project/first/log"] {
+            assert_eq!(back.of(old.as_ref()), Path::new("/project/first/log"));
         }
     }
 }

@@ -1,0 +1,20 @@
+# A moved run still reached the run that had taken its place
+
+## How it showed
+
+Found by an independent test of the operator's tools. A job was stopped, its directory renamed, and another run made at the old path. Each of these gave 0, with no failure.
+
+| The job | Cause | Fix |
+|---|---|---|
+| wrote into the other run, if its ranks had changed to subdirectories | only the directories above the first working directory were known | an archive marks those above every open one |
+| did so after a second move within a first | the two moves were joined only if the second held the first | `Moves::then` joins them both ways |
+| kept a detour after its parent was moved back, with no archive between | the earlier resume's entry was kept unless an open directory had that very path | a resume looks for moves from where the earlier ones lead |
+| loaded the other run's library | the daemon resolves the loader's paths, and knew nothing of moves | it seeks the file where the path leads now. Pins keep the path that the program uses |
+| made directories in the other run with `mkdir -p`, which walks down by relative steps. This was known | relative paths were not followed | a relative path means what its absolute spelling means |
+
+In a moved job, each relative path now costs a `readlink` for its start, and one for each part. Other jobs make no more calls for it.
+In replay, the directory that a path starts from may be a stand-in. If that path had been led elsewhere, the call then differs from its record, and the job halts.
+
+## Test
+
+`between_legs::moves`, and `every_path_that_a_directory_has_had_leads_to_it_after_several_moves` in `regrow-undo`.

@@ -1,0 +1,151 @@
+//! A job's paths follow a directory that is moved between its legs, though another run takes the old place.
+
+use crate::copied_jobs::shell;
+use crate::open_bugs::ONE;
+use regrow_tests::{Job, Program};
+use std::fs;
+
+#[test]
+fn absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_path() {
+    let top = tempfile::tempdir().unwrap();
+    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+    let make = |name: &str| fs::create_dir(at("run")).and_then(|()| fs::write(at("run/name"), name)).unwrap();
+    make("own\n");
+    let mut job = Job::run(&format!("{ONE} --cwd {}", at("run").display()), &Program::new("absolute.c", ""));
+    job.wait_for_line("round").stop_with_archive();
+    fs::rename(at("run"), at("first")).unwrap();
+    make("sibling\n");
+    job.resume("").wait_for_line("round").stop_with_archive();
+    fs::rename(at("first"), at("second")).unwrap();
+    job.resume("").wait_for_line("round");
+    fs::write(at("second/stop"), "").unwrap();
+    let rounds = job.finish().with_whole_output().stdout.lines().count();
+    for name in ["second/by-rank", "second/by-command"] {
+        assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
+    }
+    assert_eq!(fs::read_dir(at("run")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory() {
+    for (given, moved) in
+        [("all/run", "all/run"), ("link/run", "all/run"), ("all/out/../run", "all/run"), ("all/out", "all")]
+    {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+        let make = |file: &str| {
+            ["all/run", "all/out"].iter().for_each(|it| fs::create_dir_all(at(it)).unwrap());
+            fs::write(at(given).join(file), "").unwrap();
+        };
+        std::os::unix::fs::symlink("all", at("link")).unwrap();
+        make("own");
+        // An equal directory in its place would be a copy of it.
+        fs::write(at("all/run/input"), "").unwrap();
+        let within = at(given).canonicalize().unwrap().strip_prefix(at(moved)).unwrap().join("stop");
+        let program = Program::new("by_path.c", at(given).to_str().unwrap());
+        let mut job = Job::run(&format!("{ONE} --cwd {}", at("all/run").display()), &program);
+        job.wait_for_line("ready").stop_with_archive();
+        fs::rename(at(moved), at("first")).unwrap();
+        make("stop");
+        job.resume("").status();
+        job.stop_with_archive();
+        fs::rename(at("first"), at("second")).unwrap();
+        job.resume("").status();
+        fs::write(at("second").join(within), "").unwrap();
+        job.finish();
+        assert!(at(given).join("stop").exists(), "{given}");
+    }
+}
+
+fn read(job: &Job, name: &str) -> String {
+    fs::read_to_string(job.path(name)).unwrap()
+}
+
+/// Runs `script` with these commands. `start` runs a job whose directory is `own`, and `resume` another leg of it.
+/// Each gives the job an errand, and stops it once that is done.
+fn legs(script: &str) -> Job {
+    let program = Program::new("errands.c", "");
+    let job = Job::init("-n 1", &program);
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let (regrow, program) = (regrow.display(), program.path.display());
+    shell(
+        &job,
+        &format!(
+            r#"set -e; top=$PWD; count=0
+            leg() {{
+                echo "$1" >errand.$count; shift
+                {regrow} "$@" >$top/log.$count 2>$top/said &
+                until grep -qs "done $count" $top/log.$count; do kill -0 $! || return 0; sleep 0.1; done
+                {regrow} stop $top/own || [ $? = 75 ]; wait; count=$((count + 1))
+            }}
+            start() {{ leg "$1" run --job $top/own -n 1 --on-event 'touch told' -- ${{2-}} {program}; }}
+            resume() {{ leg "$1" resume $top/own; }}
+            {script}"#
+        ),
+    );
+    job
+}
+
+/// The job is stopped in `run`, which then becomes `first`, and another `run` is made. `prepare` runs in each.
+fn after_a_move(prepare: &str, errand: &str) -> Job {
+    legs(&format!(
+        r#"mkdir run; cd run; name=own; {prepare}; start true; rm told; cd ..; mv run first
+        mkdir run; cd run; name=other; {prepare}; cd ../first; resume "{errand}""#
+    ))
+}
+
+#[test]
+fn a_move_is_followed_by_the_command_for_events_and_by_a_link_within_the_directory() {
+    let job = after_a_move("ln -s $PWD/a link; ln -s $PWD/b near", "touch $top/run/link near");
+    assert!(["told", "a", "b"].iter().all(|it| job.path("first").join(it).exists()));
+}
+
+#[test]
+fn a_command_that_walks_down_an_old_path_follows_a_directory_that_was_moved() {
+    let job = after_a_move("true", "mkdir -p $top/run/made; echo own >../run/made/series");
+    assert!(!job.path("run/made").exists(), "the directory was made in the other run");
+    assert_eq!(read(&job, "first/made/series"), "own\n");
+}
+
+#[test]
+fn a_library_that_is_first_loaded_after_a_move_is_the_runs_own() {
+    let build = r#"echo "char name[] = \"$name\";" | cc -shared -xc - -o physics.so
+        if [ $name = own ]; then echo 'extern char name[]; int puts(const char *); int main() { puts(name); }' |
+            cc -xc - -xnone $PWD/physics.so -o tool
+        echo "import ctypes as c; print(c.string_at(c.CDLL('$PWD/physics.so').name))" >load.py; touch a b c; fi"#;
+    let job = after_a_move(build, "./tool >linked; python3 load.py >loaded");
+    assert_eq!([read(&job, "first/linked"), read(&job, "first/loaded")], ["own\n", "b'own'\n"]);
+}
+
+#[test]
+fn a_move_is_followed_though_the_ranks_work_far_below_the_directory() {
+    let job = legs(
+        r#"mkdir -p run/members/0; echo true >run/members/0/errand.0; start true "env -C run/members/0"
+        mv run first; mkdir run; cd first/members/0; resume "echo own >$top/run/series""#,
+    );
+    assert!(!job.path("run/series").exists(), "the file was made in the other run");
+    assert_eq!(read(&job, "first/series"), "own\n");
+}
+
+#[test]
+fn a_move_within_a_directory_that_was_moved_before_is_followed() {
+    let job = legs(
+        r#"mkdir -p project/run; cd project/run; start true; mv $top/project $top/renamed; resume true
+        mv $top/renamed/run $top/renamed/first; mkdir $top/renamed/run; resume "echo own >$top/project/run/series""#,
+    );
+    assert!(!job.path("renamed/run/series").exists(), "the file was made in the other run");
+    assert_eq!(read(&job, "renamed/first/series"), "own\n");
+}
+
+#[test]
+fn a_move_that_is_taken_back_before_the_next_archive_is_forgotten() {
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let job = legs(&format!(
+        r#"mkdir -p project/run; cd project/run; start true; mv $top/project $top/renamed
+        {} resume $top/own --no-start; mv $top/renamed $top/project; mkdir -p $top/renamed/run
+        resume "echo own >$top/project/run/series""#,
+        regrow.display()
+    ));
+    assert!(!job.path("renamed/run/series").exists(), "the file was made in the other run");
+    assert_eq!(read(&job, "project/run/series"), "own\n");
+}
