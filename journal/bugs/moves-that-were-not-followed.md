@@ -9,8 +9,12 @@ Found by an independent test of the operator's tools. A job was stopped, its dir
 | wrote into the other run, if its ranks had changed to subdirectories | only the directories above the first working directory were known | an archive marks those above every open one |
 | did so after a second move within a first | the two moves were joined only if the second held the first | `Moves::then` joins them both ways |
 | kept a detour after its parent was moved back, with no archive between | the earlier resume's entry was kept unless an open directory had that very path | a resume looks for moves from where the earlier ones lead |
-| loaded the other run's library | the daemon resolves the loader's paths, and knew nothing of moves | it seeks the file where the path leads now. Pins keep the path that the program uses |
+| wrote there once a link at the old path had given way to it | the directory was found through the link, so no move was noted | a link on the same file system counts as a move |
+| loaded the other run's library in a rank or its script | the daemon resolves the loader's paths, and knew nothing of moves | it seeks the file where the path leads now. Pins keep the path that the program uses |
 | made directories in the other run with `mkdir -p`, which walks down by relative steps. This was known | relative paths were not followed | a relative path means what its absolute spelling means |
+
+**Made safe, and still open.** A traced command opens files, changes directory and starts programs itself, with its own path. Another path would have to be put in its memory, and no place there is known to be free: Go's stacks lie side by side.
+A command's loader is the system's, whose calls are not seen. Both wrote or loaded the other run's files. Now the first halts the job before its call, unless both paths lead to one file, and the second as the command leaves.
 
 In a moved job, each relative path now costs a `readlink` for its start, and one for each part. Other jobs make no more calls for it.
 In replay, the directory that a path starts from may be a stand-in. If that path had been led elsewhere, the call then differs from its record, and the job halts.

@@ -259,6 +259,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     }
     if matches!(kind, Kind::Leave) {
         children::note_leaving(call);
+        if undoing::others::is_child() {
+            undoing::moved::require_own_libraries();
+        }
     }
     if let Some(result) = crate::signals::interrupt_sleep(call) {
         return Routed::Answered(result);

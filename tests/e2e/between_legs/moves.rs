@@ -71,7 +71,7 @@ fn legs(script: &str) -> Job {
     shell(
         &job,
         &format!(
-            r#"set -e; top=$PWD; count=0
+            r#"set -e; top=$PWD; regrow={regrow}; count=0
             leg() {{
                 echo "$1" >errand.$count; shift
                 {regrow} "$@" >$top/log.$count 2>$top/said &
@@ -107,14 +107,53 @@ fn a_command_that_walks_down_an_old_path_follows_a_directory_that_was_moved() {
     assert_eq!(read(&job, "first/made/series"), "own\n");
 }
 
+const LIBRARY: &str = r#"echo "char name[] = \"$name\";" | cc -shared -xc - -o physics.so"#;
+const LINKED: &str = "echo 'extern char name[]; int puts(const char *); int main() { puts(name); }' | cc -xc - -xnone $top/run/physics.so";
+const STATIC: &str = r#"echo "int creat(const char *, int), dprintf(int, const char *, ...);
+    int main() { dprintf(creat(\"$top/run/result\", 0666), \"own%c\", 10); }" | cc -static -xc -"#;
+
+/// A run with the program that `build` makes, and another run in its old place. `last` ends the second leg.
+fn with_tool(build: &str, last: &str) -> Job {
+    legs(&format!(
+        r#"mkdir run; cd run; name=own; {LIBRARY}; {build} -o tool; echo '"$@"; ./tool >result' >wrapper; touch a b c
+        start true "sh wrapper"; cd ..; mv run first; mkdir run; cd run; name=other; {LIBRARY}; echo other >result
+        cd ../first; {last}"#
+    ))
+}
+
 #[test]
 fn a_library_that_is_first_loaded_after_a_move_is_the_runs_own() {
-    let build = r#"echo "char name[] = \"$name\";" | cc -shared -xc - -o physics.so
-        if [ $name = own ]; then echo 'extern char name[]; int puts(const char *); int main() { puts(name); }' |
-            cc -xc - -xnone $PWD/physics.so -o tool
-        echo "import ctypes as c; print(c.string_at(c.CDLL('$PWD/physics.so').name))" >load.py; touch a b c; fi"#;
-    let job = after_a_move(build, "./tool >linked; python3 load.py >loaded");
-    assert_eq!([read(&job, "first/linked"), read(&job, "first/loaded")], ["own\n", "b'own'\n"]);
+    let job = with_tool(LINKED, "touch stop; $regrow resume $top/own");
+    assert_eq!(read(&job, "first/result"), "own\n");
+}
+
+fn assert_command_follows(build: &str, errand: &str) {
+    let job = with_tool(build, &format!("resume '{errand}'"));
+    assert_eq!(read(&job, "run/result"), "other\n");
+    assert!(read(&job, "said").contains("stopped"), "{}", read(&job, "said"));
+    assert_eq!(read(&job, "first/result"), "own\n");
+}
+
+#[test]
+#[should_panic(expected = "cannot be led to the new place")]
+fn known_issue_a_command_loads_its_own_library_after_a_move() {
+    assert_command_follows(LINKED, "./tool >result");
+}
+
+#[test]
+#[should_panic(expected = "cannot be led to the new place")]
+fn known_issue_a_static_command_follows_a_directory_that_was_moved() {
+    assert_command_follows(STATIC, "./tool");
+}
+
+#[test]
+fn a_move_is_noted_though_a_link_has_taken_the_old_place() {
+    let job = legs(
+        r#"mkdir run; cd run; start true; mv $top/run $top/first; ln -s first $top/run; resume true
+        rm $top/run; mkdir $top/run; resume "echo own >$top/run/series""#,
+    );
+    assert!(!job.path("run/series").exists(), "the file was made in the other run");
+    assert_eq!(read(&job, "first/series"), "own\n");
 }
 
 #[test]
@@ -139,13 +178,11 @@ fn a_move_within_a_directory_that_was_moved_before_is_followed() {
 
 #[test]
 fn a_move_that_is_taken_back_before_the_next_archive_is_forgotten() {
-    let regrow = regrow_tests::staged_build().join("bin/regrow");
-    let job = legs(&format!(
+    let job = legs(
         r#"mkdir -p project/run; cd project/run; start true; mv $top/project $top/renamed
-        {} resume $top/own --no-start; mv $top/renamed $top/project; mkdir -p $top/renamed/run
+        $regrow resume $top/own --no-start; mv $top/renamed $top/project; mkdir -p $top/renamed/run
         resume "echo own >$top/project/run/series""#,
-        regrow.display()
-    ));
+    );
     assert!(!job.path("renamed/run/series").exists(), "the file was made in the other run");
     assert_eq!(read(&job, "project/run/series"), "own\n");
 }

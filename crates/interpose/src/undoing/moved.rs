@@ -6,6 +6,7 @@ use regrow_shm::Board;
 use regrow_undo::copies::moved::Moves;
 use std::cell::Cell;
 use std::ffi::CString;
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 /// The latest leg in which this process has looked, and what it found. No lock would be safe in a handler or after a fork.
@@ -50,8 +51,7 @@ fn places(call: Syscall) -> impl Iterator<Item = Place> {
     [crate::route::place_of(call), second_place(call), program].into_iter().flatten()
 }
 
-fn moved(call: Syscall, place: Place) -> Option<CString> {
-    let path = Some(call.path(place.argument)).filter(|it| !it.is_empty())?;
+fn moves() -> Option<(Board<BorrowedFd<'static>>, &'static Moves)> {
     let board = Board::lent().or_else(Board::inherited)?;
     let leg = board.leg();
     if !crate::threads::is_inside() {
@@ -71,7 +71,12 @@ fn moved(call: Syscall, place: Place) -> Option<CString> {
             &known.1
         }
     };
-    let moves = moves.as_ref()?;
+    Some((board, moves.as_ref()?))
+}
+
+fn moved(call: Syscall, place: Place) -> Option<CString> {
+    let path = Some(call.path(place.argument)).filter(|it| !it.is_empty())?;
+    let (board, moves) = moves()?;
     let path = if path.starts_with(b"/") {
         path.to_vec()
     } else {
@@ -81,8 +86,52 @@ fn moved(call: Syscall, place: Place) -> Option<CString> {
         [&start[..], b"/", path].concat()
     };
     let moved = moves.follow_through_links(&path, follows_last_link(call))?;
-    // The job directory itself may have been put under the old path.
-    CString::new(moved).ok().filter(|_| !path.starts_with(&[parent(&board.undo()), b"/"].concat()))
+    CString::new(moved).ok().filter(|_| !is_in_job(&board, &path))
+}
+
+/// The job directory itself may have been put under an old path.
+fn is_in_job(board: &Board<BorrowedFd>, path: &[u8]) -> bool {
+    path.starts_with(&[parent(&board.undo()), b"/"].concat())
+}
+
+/// For a call that a traced program is about to make with its own path.
+pub fn require_same_file(call: Syscall) {
+    let id = |directory, path: &[u8]| {
+        let directory = if directory < 0 { rustix::fs::CWD } else { crate::syscall::borrow(directory) };
+        rustix::fs::statat(directory, path, rustix::fs::AtFlags::empty())
+            .ok()
+            .map(|it| (it.st_dev, it.st_ino))
+    };
+    for place in places(call) {
+        let path = call.path(place.argument);
+        if moved(call, place)
+            .is_some_and(|new| id(libc::AT_FDCWD, new.as_bytes()) != id(place.directory, path))
+        {
+            halt_for_old_path(path);
+        }
+    }
+}
+
+/// For a command that leaves. Its loader's calls are not seen.
+#[inline(never)]
+pub fn require_own_libraries() {
+    let Some((board, moves)) = moves() else { return };
+    for (_, is_code, path) in crate::code::mapped_files() {
+        if is_code && moves.follow(&path).is_some() && !is_in_job(&board, &path) {
+            halt_for_old_path(&path);
+        }
+    }
+}
+
+fn halt_for_old_path(path: &[u8]) {
+    let Some((board, _)) = moves() else { return };
+    crate::script::halt_by(
+        &board,
+        &format!(
+            "a command has sought {} in a directory that has been moved, and cannot be led to the new place",
+            String::from_utf8_lossy(path)
+        ),
+    )
 }
 
 fn follows_last_link(call: Syscall) -> bool {

@@ -10,6 +10,7 @@ use super::tracee::{Descriptor, PAGE, Tracee};
 use crate::files::{flags_of, trail};
 use crate::route::{self, make, place_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::undoing::moved::require_same_file;
 use Argument::*;
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload};
@@ -352,7 +353,10 @@ fn judge_path(
     }
     let Some(flags) = flags else {
         return match mirror.answer(tracee, call)? {
-            Verdict::Answer(0) if call.number == SYS_chdir => Some(Verdict::Pass),
+            Verdict::Answer(0) if call.number == SYS_chdir => {
+                require_same_file(mirror.call);
+                Some(Verdict::Pass)
+            }
             verdict => Some(verdict),
         };
     };
@@ -371,6 +375,7 @@ fn judge_path(
         failure @ ..0 => return Some(Verdict::Answer(failure)),
         fd => Descriptor(fd as i32),
     };
+    require_same_file(mirror.call);
     let inode = |status: rustix::io::Result<rustix::fs::Stat>| status.map(|it| it.st_ino);
     if is_repeat && inode(status()) != inode(rustix::fs::fstat(borrow(opened.0))) {
         trail::halt_for_difference(board);
@@ -386,6 +391,7 @@ fn judge_exec(board: &Board<BorrowedFd>, tracee: Tracee, call: Syscall) -> Optio
     let program = Some(mirror.call.path(0)).filter(|&it| it != b"/proc/self/exe").unwrap_or(own.as_bytes());
     // The kernel gives a traced program none.
     (!gains_privilege(program)).then_some(())?;
+    require_same_file(mirror.call);
     trail::follow(mirror.call);
     crate::undoing::others::keep_for(board, mirror.call);
     crate::files::inventory::before_call(board, mirror.call);

@@ -11,6 +11,7 @@ use crate::inputs::SEARCH;
 use crate::recording::found;
 use crate::rollback::past::identify;
 use crate::{Error, Undo, as_path, directory, record, undo_log};
+use rustix::fs::{FileType, Stat};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -59,6 +60,14 @@ fn ending_like(original: &[u8], path: PathBuf) -> Vec<u8> {
     let mut path = path.into_os_string().into_vec();
     path.extend(original.last().filter(|&&it| it == b'/'));
     path
+}
+
+/// Where a directory is, if a link on its file system has taken a place in its path, which had none. A link elsewhere
+/// may only be this computer's way to it.
+fn behind_link(path: &Path) -> Option<PathBuf> {
+    let device = rustix::fs::stat(path).ok()?.st_dev;
+    let is_link = |it: Stat| FileType::from_raw_mode(it.st_mode).is_symlink() && it.st_dev == device;
+    path.ancestors().any(|it| rustix::fs::lstat(it).is_ok_and(is_link)).then(|| path.canonicalize().ok())?
 }
 
 impl Moves {
@@ -182,10 +191,14 @@ impl Undo {
             BTreeMap::from_iter(directories.map(|it| (earlier.of(as_path(&it.path)), it)))
         {
             let is_it = |path: &Path| self.is_at(directory, path);
-            if !is_it(&new.of(&from))
-                && let Some(to) = (Some(as_path(&directory.path).to_owned()).filter(|at_cut| is_it(at_cut)))
-                    .or_else(|| self.search_for(&from, directory, SEARCH, is_it))
-            {
+            let expected = new.of(&from);
+            let to = if is_it(&expected) {
+                behind_link(&expected)
+            } else {
+                let at_cut = Some(as_path(&directory.path).to_owned()).filter(|it| is_it(it));
+                at_cut.or_else(|| self.search_for(&from, directory, SEARCH, is_it))
+            };
+            if let Some(to) = to {
                 self.note_directories_above(&to)?;
                 let [from, to] = self.whole_move(&from, &to)?;
                 new.0.insert(from.into(), to.into());
