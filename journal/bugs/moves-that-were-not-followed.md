@@ -7,6 +7,7 @@ Found by an independent test of the operator's tools. A job was stopped, its dir
 | The job | Cause | Fix |
 |---|---|---|
 | wrote into the other run, if its ranks had changed to subdirectories | only the directories above the first working directory were known | an archive marks those above every open one |
+| did so as a copy that was resumed where it lay, instead of being refused | only open directories were asked whether they had held the job directory | so is one that was copied with an open one in it |
 | did so after a second move within a first | the two moves were joined only if the second held the first | `Moves::then` joins them both ways |
 | kept a detour after its parent was moved back, with no archive between | the earlier resume's entry was kept unless an open directory had that very path | a resume looks for moves from where the earlier ones lead |
 | wrote there once a link at the old path had given way to it | the directory was found through the link, so no move was noted | a link on the same file system counts as a move |

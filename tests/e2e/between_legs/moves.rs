@@ -71,7 +71,7 @@ fn legs(script: &str) -> Job {
     shell(
         &job,
         &format!(
-            r#"set -e; top=$PWD; regrow={regrow}; count=0
+            r#"set -e; top=$PWD; regrow={regrow}; program={program}; count=0
             leg() {{
                 echo "$1" >errand.$count; shift
                 {regrow} "$@" >$top/log.$count 2>$top/said &
@@ -164,6 +164,17 @@ fn a_move_is_followed_though_the_ranks_work_far_below_the_directory() {
     );
     assert!(!job.path("run/series").exists(), "the file was made in the other run");
     assert_eq!(read(&job, "first/series"), "own\n");
+}
+
+#[test]
+fn a_copy_is_refused_where_it_lies_though_the_ranks_work_below_the_directory() {
+    let mut job = legs(
+        r#"mkdir -p run/member; cd run; echo true >member/errand.0; ln -s run/own $top/own
+        leg true run --job own -n 1 -- env -C member $program; cd ..; cp -a run kept; rm -r run; mkdir -p run/member"#,
+    );
+    job.assert_refuses("resume kept/own --check", "has been copied out of");
+    shell(&job, "rm -r run; mv kept run");
+    job.regrow("resume run/own --check");
 }
 
 #[test]

@@ -151,6 +151,10 @@ impl Undo {
         Ok(id.map(|id| self.directory.join(format!("{ABOVE}/{:032x}", record::digest(&(id, path))))))
     }
 
+    pub(super) fn has_been_at(&self, present: &Path, path: &Path) -> Result<bool, Error> {
+        Ok(self.mark_of_place(present, path)?.is_some_and(regrow_nfs::exists))
+    }
+
     /// If `open` is moved later, this tells whether the directories above it have moved with it.
     pub(super) fn note_directories_above(&self, open: &Path) -> Result<(), Error> {
         let marks = self.directory.join(ABOVE);
@@ -172,7 +176,7 @@ impl Undo {
         while let Some((old, new)) = from.parent().zip(to.parent())
             && old != new
             && from.file_name() == to.file_name()
-            && self.mark_of_place(new, old)?.is_some_and(|it| regrow_nfs::exists(&it))
+            && self.has_been_at(new, old)?
         {
             (from, to) = (old, new);
         }

@@ -115,16 +115,25 @@ impl Undo {
         Ok(())
     }
 
-    /// The first directory of `files` that had the job directory in it, at `home`, and whose path now leads to one without it.
+    /// The first directory that had the job directory in it, at `home`, and whose path now leads to one without it. It is
+    /// one of `files`, or has been copied with one of them in it.
     pub fn first_left_behind(&self, files: &[OpenFile], home: &Path) -> Option<PathBuf> {
         let job = self.job.canonicalize().ok()?;
-        let mut directories =
-            files.iter().filter(|it| it.needed.is_none() && home.starts_with(as_path(&it.path)));
-        let is_anothers = |file: &&OpenFile| {
-            let path = self.job.join(as_path(&file.path));
-            path.canonicalize().is_ok_and(|it| !job.starts_with(&it) && !self.is_at(file, &it))
+        let left_behind = |file: &OpenFile| {
+            let open = as_path(&file.path);
+            let both = open.ancestors().find(|it| it.is_absolute() && home.starts_with(it))?;
+            let (now, below) = (open.canonicalize().ok()?, open.strip_prefix(both).ok()?);
+            if job.starts_with(both.canonicalize().ok()?) || self.is_at(file, &now) {
+                return None;
+            }
+            let copy = job.ancestors().nth(home.strip_prefix(both).ok()?.iter().count());
+            let has_own_copy = || {
+                let own = copy.and_then(|it| it.join(below).canonicalize().ok());
+                own.is_some_and(|it| it != now) && !self.has_been_at(both, both).unwrap_or(false)
+            };
+            (both == open || has_own_copy()).then(|| both.into())
         };
-        directories.find(is_anothers).map(|it| as_path(&it.path).into())
+        files.iter().filter(|it| it.needed.is_none()).find_map(left_behind)
     }
 
     /// Whether another directory has the path of one of `files`.
