@@ -11,8 +11,9 @@ fn sorted(output: &str) -> Vec<&str> {
 
 #[test]
 fn a_script_is_told_what_mpichs_launcher_tells_it_and_nothing_of_the_launchers_own() {
-    let script =
-        "echo $PMI_RANK $PMI_SIZE $MPI_LOCALRANKID $MPI_LOCALNRANKS $SLURM_PROCID $OMPI_COMM_WORLD_RANK";
+    // MPICH's launcher dies of SIGPIPE if rank 0 has gone before it has passed on the end of stdin.
+    let script = "[ $PMI_RANK != 0 ] || cat
+        echo $PMI_RANK $PMI_SIZE $MPI_LOCALRANKID $MPI_LOCALNRANKS $SLURM_PROCID $OMPI_COMM_WORLD_RANK";
     let mut mpich = Command::new("mpiexec.mpich");
     mpich.args("-launcher fork -hosts 127.0.0.1,127.0.0.2,127.0.0.3 -ppn 2 -n 5 sh -c".split(' '));
     let expected = succeed(mpich.arg(script));
