@@ -16,7 +16,7 @@ A review of the 512 commits before release 0.2.0, made by reading, listed judges
 | P103 stood though its design was undone | It is marked as withdrawn |
 | `observers-wake-late` broke P1 with seed 610000, for no proven cause | Ten repeats with that seed had undone messages in 8. Each was traced to a lost reading between machines that failed together. A poll that differed would now break P1, so missed polls need no record |
 | `forged-baton` was always undecided | Its job could end after one step that had no baton. Every step now has one |
-| The scenarios on NFS are not in a default pass | They stay out, since the emulator needs its own cores. A release needs all four |
+| The scenarios on NFS are not in a default pass | They stay out, since the emulator needs its own cores. A release needs all four. At d8c4e714, `files-on-nfs3` and `frames-on-nfs4` were right with seed 91503 |
 
 Two scenarios had decayed as the runtime changed. `bad-link` ended while its link was still being gone round, and now waits until one end is replaced.
 `observers-drain-and-stop` ran out of machines, since a resume leaves out a drained one. That one now joins again, so each round has as many machines as before.

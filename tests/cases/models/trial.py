@@ -1,4 +1,4 @@
-"""What the scripts beside this file share: a job on a small cluster, its faults, and the verdict."""
+"""What the scripts of `models`, `process` and `suspected` share: a job on a small cluster, its faults, and the verdict."""
 import contextlib
 import os
 import re
@@ -11,7 +11,7 @@ from pathlib import Path
 
 import cluster
 
-HERE = Path(__file__).resolve().parent
+HERE = Path(__file__).parent.resolve()
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 
 
@@ -36,7 +36,7 @@ class Trial:
         return done.stdout
 
     def build(self, source, flags="", name="model"):
-        compiler = "mpicc.mpich" if source.endswith(".c") else "mpif90.mpich"
+        compiler = {".c": "mpicc.mpich", ".cc": "mpicxx.mpich"}.get(Path(source).suffix, "mpif90.mpich")
         self.shell(f"{compiler} -O1 {HERE / source} -o {name} {flags}")
 
     def script(self, name, text):
@@ -114,17 +114,18 @@ class Trial:
 
 
 @contextlib.contextmanager
-def trial(prefix, **shape):
-    home = tempfile.mkdtemp(prefix="regrow-models-")
+def trial(prefix, kind=Trial, **shape):
+    home = tempfile.mkdtemp(prefix="regrow-trial-")
     it = None
     try:
-        it = Trial(prefix, home, **shape)
+        it = kind(prefix, home, **shape)
         yield it
     finally:
         if it:
             if os.environ.get("VERBOSE") and it.launcher:
                 print(it.stderr(), it.stdout()[-600:])
             it.cluster.close()
+        subprocess.run(["umount", "-l", f"{home}/disk"], stderr=subprocess.DEVNULL, check=False)
         shutil.rmtree(home, ignore_errors=True)
 
 

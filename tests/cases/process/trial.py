@@ -1,93 +1,13 @@
-"""What the scripts beside this file share: a job on a small cluster, its faults, and the verdict."""
-import contextlib
-import os
-import re
-import shutil
-import subprocess
-import sys
-import tempfile
-import time
-from pathlib import Path
+"""A trial of two ranks, whose files of results are compared with MPICH's."""
+import functools
 
-import cluster
-
-HERE = Path(__file__).resolve().parent
-IS_CONTROL = os.environ.get("CONTROL") == "1"
+import common_trial
+from common_trial import *
 
 
-class Unclear(Exception):
-    pass
-
-
-class Trial:
-    """Two ranks, four hosts and two spares, with default settings."""
-
-    def __init__(self, prefix, home, hosts=6, spares=2, own_disks=False):
-        self.home, self.prefix = Path(home), Path(prefix).resolve()
-        self.work, self.job = self.home / "work", self.home / "job"
-        self.work.mkdir()
-        self.cluster = cluster.Cluster(prefix, self.home / "cluster", hosts, spares=spares, own_disks=own_disks)
-        self.launcher = None
-
-    def shell(self, line):
-        done = subprocess.run(line, shell=True, cwd=self.work, env=self.cluster.env, capture_output=True, text=True, timeout=60, check=False)
-        if done.returncode != 0:
-            raise Unclear(f"`{line}` failed: {done.stderr[-300:]}")
-        return done.stdout
-
-    def build(self, source, flags="", name="model"):
-        compiler = {".c": "mpicc.mpich", ".cc": "mpicxx.mpich", ".f90": "mpif90.mpich"}[Path(source).suffix]
-        self.shell(f"{compiler} -O1 {HERE / source} -o {name} {flags}")
-
-    def launch(self, *words):
-        with open(self.home / "stdout", "ab") as out, open(self.home / "stderr", "ab") as err:
-            self.launcher = self.cluster.start([self.cluster.regrow, *words], cwd=self.work, stdout=out, stderr=err)
-
+class Pair(Trial):
     def run(self, *program, options=(), ranks=2):
-        self.launch("run", "-n", ranks, "--hosts", self.cluster.hosts, "--store", self.cluster.store, "--job", self.job,
-                     *options, "--", *program)
-
-    def resume(self, *options):
-        for name in self.cluster.names:
-            if name not in self.cluster.holders:
-                self.cluster.boot(name)
-        self.launch("resume", self.job, *options)
-
-    def stdout(self):
-        return (self.home / "stdout").read_text(errors="replace")
-
-    def stderr(self):
-        return (self.home / "stderr").read_text(errors="replace")
-
-    def wait_until(self, is_true, what, limit=60):
-        end = time.time() + limit
-        while not is_true():
-            if time.time() > end or self.launcher.poll() is not None and not is_true():
-                raise Unclear(f"{what} did not come: {self.stderr()[-600:]}")
-            time.sleep(0.02)
-
-    def await_line(self, text):
-        self.wait_until(lambda: text in self.stdout(), f"`{text}`")
-
-    def host_of(self, rank):
-        self.wait_until(lambda: self.cluster.status(self.job).get("ranks"), "a status")
-        return next(it["machine"] for it in self.cluster.status(self.job)["ranks"] if it["rank"] == rank)
-
-    def crash(self, rank):
-        before = self.stderr().count(" is lost: ")
-        self.cluster.crash(self.host_of(rank))
-        self.wait_until(lambda: self.stderr().count(" is lost: ") > before, "the news of the crash")
-
-    def archive(self):
-        done = self.cluster.command("archive", self.job)
-        if done.returncode != 0:
-            raise Unclear(f"no archive: {done.stderr[-400:]}")
-
-    def stop(self):
-        done = self.cluster.command("stop", self.job)
-        if done.returncode != 75:
-            raise Unclear(f"the job was not stopped: {done.stderr[-400:]}")
-        self.launcher.wait(30)
+        super().run(*program, options=options, ranks=ranks)
 
     def lose_a_machine(self):
         """Takes a checkpoint early in the run, and crashes the host of rank 0."""
@@ -98,12 +18,6 @@ class Trial:
     def stop_early(self):
         self.await_line("step 30 ")
         self.stop()
-
-    def end(self, limit=80):
-        try:
-            return self.launcher.wait(limit)
-        except subprocess.TimeoutExpired:
-            raise Unclear(f"the job did not end in {limit} s: {self.stderr()[-600:]}")
 
     def on(self, host, line):
         """Runs a line of shell on one host."""
@@ -128,39 +42,9 @@ class Trial:
             raise Unclear("the program left no results under MPICH")
         return results
 
-    def reason(self):
-        """The console's words for a halt, a doubt or a refusal."""
-        lines = [it for it in self.stderr().splitlines() if re.search("halted:|the answer may be wrong|refus", it)]
-        return re.sub(r"^regrow: (\d\S+ \S+ )?", "", (lines or self.stderr().splitlines() or [""])[-1]).replace(str(self.home), "")[:300]
 
-
-@contextlib.contextmanager
-def trial(prefix, **shape):
-    home = tempfile.mkdtemp(prefix="regrow-state-")
-    it = None
-    try:
-        it = Trial(prefix, home, **shape)
-        yield it
-    finally:
-        if it:
-            if os.environ.get("VERBOSE") and it.launcher:
-                print(it.stderr(), it.stdout()[-600:])
-            it.cluster.close()
-        subprocess.run(["umount", "-l", f"{home}/disk"], stderr=subprocess.DEVNULL, check=False)
-        shutil.rmtree(home, ignore_errors=True)
-
-
-def main(case, **shape):
-    """`case` is given a trial, and returns what is wrong, or None."""
-    cluster.enter_namespaces()
-    try:
-        with trial(sys.argv[1], **shape) as it:
-            wrong = case(it)
-    except Exception as error:  # noqa: BLE001 (whatever breaks the script, it cannot tell)
-        print(f"UNCLEAR: {type(error).__name__}: {error}")
-        sys.exit(99)
-    print(f"BUG: {wrong}" if wrong else "right: the job ended with 0, and with the right output")
-    sys.exit(1 if wrong else 0)
+main = functools.partial(common_trial.main, kind=Pair)
+trial = functools.partial(common_trial.trial, kind=Pair)
 
 
 def judge(it, expected, limit=60):
