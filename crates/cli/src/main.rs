@@ -46,7 +46,7 @@ fn main() {
     // A caller that wants no zombies leaves this ignored, and the kernel would then discard the status of every child.
     // SAFETY: no handler is replaced.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
-    std::process::exit(dispatch().unwrap_or_else(|refusal| {
+    words::exit(dispatch().unwrap_or_else(|refusal| {
         words::say(refusal);
         words::REFUSED
     }));

@@ -75,7 +75,14 @@ const EXAMPLES: &[(&str, &[Example])] = &[
 ];
 
 pub fn parse() -> Command {
-    Command::from_arg_matches(&command().get_matches()).unwrap_or_else(|error| error.exit())
+    let parsed = command().try_get_matches().and_then(|matches| Command::from_arg_matches(&matches));
+    parsed.unwrap_or_else(|error| {
+        if error.use_stderr() {
+            error.exit()
+        }
+        crate::words::note_printing(error.print());
+        crate::words::exit(error.exit_code())
+    })
 }
 
 pub fn completions(shell: Shell) -> Result<i32> {

@@ -3,7 +3,7 @@
 use super::collector::Collector;
 use super::{Console, Ending};
 use crate::signals::Signals;
-use crate::words::{lateness, say, way_on};
+use crate::words::{INCOMPLETE, lateness, say, way_on};
 use regrow_control::View;
 use regrow_job::ExitRecord;
 use regrow_protocol::roster::End;
@@ -11,9 +11,6 @@ use regrow_undo::outage::may_pass;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
-
-/// Takes the place of a code of 0, if not all output has been printed.
-const INCOMPLETE: i32 = 1;
 
 impl Console {
     /// Completes the journal, and has the printer finish with `ending`'s report. Gives the job's code.

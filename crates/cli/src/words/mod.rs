@@ -12,10 +12,13 @@ pub mod wait_graph;
 pub mod way_on;
 
 use std::fmt;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind};
+use std::sync::OnceLock;
 
 /// The exit code for bad usage or configuration.
 pub const REFUSED: i32 = 2;
+/// Takes the place of a code of 0, if not all output has been printed.
+pub const INCOMPLETE: i32 = 1;
 /// The exit code of a job that Regrow gave up on.
 pub const HALTED: i32 = 70;
 
@@ -51,9 +54,25 @@ pub fn say(text: impl fmt::Display) {
     let _ = output::write_all(rustix::stdio::stderr(), line(text).as_bytes());
 }
 
-/// Prints the answer to a question. A reader that has gone, such as `head`, is no error.
+/// Why some of this command's answer has not been printed.
+static UNPRINTED: OnceLock<io::Error> = OnceLock::new();
+
+/// Prints the answer to a question. If that fails, [`exit`] says so.
 pub fn answer(text: impl fmt::Display) {
-    let _ = io::stdout().write_all(format!("{text}\n").as_bytes());
+    note_printing(output::write_all(rustix::stdio::stdout(), format!("{text}\n").as_bytes()));
+}
+
+/// A reader that has gone, such as `head`, is no error.
+pub fn note_printing(outcome: io::Result<()>) {
+    if let Some(cause) = outcome.err().filter(|cause| cause.kind() != ErrorKind::BrokenPipe) {
+        let _ = UNPRINTED.set(cause);
+    }
+}
+
+/// Ends the command with `code`, unless that would claim success for an answer that was not delivered.
+pub fn exit(code: i32) -> ! {
+    let unprinted = UNPRINTED.get().inspect(|cause| say(format_args!("cannot write to stdout: {cause}.")));
+    std::process::exit(if code == 0 && unprinted.is_some() { INCOMPLETE } else { code })
 }
 
 /// "1 machine", or "3 machines".
