@@ -7,6 +7,16 @@ use std::process::Command;
 use std::time::Duration;
 
 impl Job {
+    /// Meanwhile the job directory does not show that the job is running, as if the console had only a copy.
+    pub fn without_signs_of_life(&mut self, meanwhile: impl FnOnce(&mut Job)) {
+        let sign = self.path("job/sign-of-life");
+        while std::fs::create_dir(&sign).is_err() {
+            std::fs::remove_file(&sign).unwrap();
+        }
+        meanwhile(self);
+        std::fs::remove_dir(sign).unwrap();
+    }
+
     pub fn kill_rank(&mut self, rank: usize) -> &mut Job {
         let status = self.status();
         let process = self.take_victim(&status, rank);

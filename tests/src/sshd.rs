@@ -39,13 +39,15 @@ impl Sshd {
         assert!(clients.filter(|ssh| ssh.signal(Signal::KILL)).count() > 0);
     }
 
-    /// Cuts the launcher off until it has given up, and returns its code.
+    /// Cuts the launcher off from all signs of the job until it has given up, and returns its code.
     pub fn outlast_console(&self, job: &mut Job) -> Option<i32> {
         let nft = |job: &Job, line: &str| {
             assert!(output_of(job.workspace.command("nft").arg(line)).status.success())
         };
         nft(job, "table inet cut { chain input { type filter hook input priority 0; policy drop; }; }");
-        job.wait("the console to give up", |job| job.has_ended().then_some(()));
+        job.without_signs_of_life(|job| {
+            job.wait("the console to give up", |job| job.has_ended().then_some(()))
+        });
         nft(job, "delete table inet cut");
         job.console.take().unwrap().wait().unwrap().code()
     }

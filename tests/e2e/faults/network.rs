@@ -98,6 +98,15 @@ fn a_job_goes_round_one_bad_link_and_no_rank_is_restarted() {
     cluster.end_orphans();
 }
 
+#[test]
+#[should_panic(expected = "no line names the machine")]
+fn known_issue_a_machine_that_loses_a_third_of_its_packets_is_named() {
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --failure-timeout 10m"));
+    cluster.drop_between(&["m5"], &["m0", "m1", "m2", "m3", "m4", "m6"], "numgen inc mod 3 == 0");
+    let names_it = |line: &str| line.contains("m5") && line.contains("packets");
+    assert!(cluster.comes_within(8, |job| job.stderr().lines().any(names_it)), "no line names the machine");
+}
+
 const SHORT_DETOUR: &str = "--wait-for-machines 15s";
 
 /// `filter` picks the packets that are lost between m5 and each of `others`. Returns the ranks that moved.
@@ -178,6 +187,17 @@ fn a_launcher_that_is_cut_off_leaves_the_job_running() {
     cluster.wait_for_progress();
     assert_eq!(cluster.outlast_console(), Some(70));
     cluster.attach();
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_launcher_that_is_cut_off_stays_while_the_job_shows_signs_of_life_and_gives_the_jobs_code() {
+    let mut cluster =
+        Cluster::launch("-n 5 --machines 5 --wait-for-machines 5s", &Program::new("orphans.c", "0"));
+    cluster.wait_for_progress();
+    // It would give up after 13 s.
+    assert!(!cluster.isolate_console().comes_within(18, |job| job.has_ended()), "the launcher has given up");
+    cluster.heal("console");
     cluster.end_orphans();
 }
 

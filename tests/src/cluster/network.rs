@@ -52,9 +52,11 @@ impl Cluster {
         self.apply_rules()
     }
 
-    /// Cuts the console off until it gives up, and gives its exit code.
+    /// Cuts the console off from all signs of the job until it gives up, and gives its exit code.
     pub fn outlast_console(&mut self) -> Option<i32> {
-        self.isolate_console().wait("the console to give up", |job| job.has_ended().then_some(()));
+        self.isolate_console().without_signs_of_life(|job| {
+            job.wait("the console to give up", |job| job.has_ended().then_some(()))
+        });
         self.heal("console").job.console.take().unwrap().wait().unwrap().code()
     }
 

@@ -84,8 +84,6 @@ pub struct Console {
     pub printer: Printer,
     /// The addresses in the job directory.
     known: Vec<SocketAddr>,
-    /// To give up would end a batch script, and Slurm would then end a job that may be healthy.
-    holds_allocation: bool,
     /// The last that was read since the job went out of reach.
     sign_of_life: Option<Vec<u8>>,
 
@@ -127,7 +125,6 @@ impl Console {
             deadlocks: Default::default(),
             is_terse: false,
             known: Vec::new(),
-            holds_allocation: std::env::var_os("SLURM_JOB_ID").is_some(),
             sign_of_life: None,
             now: Time::ZERO,
             last_turn: Instant::now(),
@@ -286,7 +283,8 @@ if !self.is_terse && self.quiet_since.is_none() && self.verdict.view().roster.ho
             if let Some(heartbeat) = self.job.heartbeat() {
                 self.contacts.note_heartbeat(heartbeat, self.now);
             }
-            if self.holds_allocation && self.may_be_running() {
+            // To give up would have a script take a healthy job for halted. Slurm would even end it.
+            if self.may_be_running() {
                 self.verdict.note_sign_of_life(self.now);
             }
         } else {
