@@ -19,7 +19,7 @@ The job then does without its copies, as when they are gone. The kernel shows th
 
 Before the key is known, the directory is opened first, then checked, and then read through that descriptor. A checkpoint in an archive must be the user's own file.
 
-**Still open:** the job's copy of an earlier build gives its own path to `ssh` and `srun`, and starts local daemons by it. A command line cannot hold a secret.
+A command line cannot hold a secret, so [the job's copy of Regrow](copy-of-regrow-run-by-name.md) is started in another way.
 
 ## Test
 

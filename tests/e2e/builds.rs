@@ -116,6 +116,39 @@ fn a_library_that_the_job_generates_is_loaded_as_it_is_each_time_and_replayed_as
     job.stop().assert_passed();
 }
 
+/// The later command differs in one word that it says.
+fn upgrade(prefix: &Path) {
+    let mut command = fs::read(prefix.join("bin/regrow")).unwrap();
+    let at = command.windows(13).position(|text| text == b"is not a port").unwrap();
+    command[at] = b'I';
+    fs::write(prefix.join("later"), command).unwrap();
+    succeed(Command::new("install").args([prefix.join("later"), prefix.join("bin/regrow")]));
+}
+
+#[test]
+fn after_an_upgrade_no_daemon_is_run_from_a_directory_that_has_taken_the_place_of_the_jobs() {
+    let regrow = tempfile::tempdir().unwrap();
+    let prefix = regrow.path().canonicalize().unwrap();
+    succeed(Command::new("cp").arg("-a").args(["bin", "lib"].map(|it| staged_build().join(it))).arg(&prefix));
+    let mut job = Job::run_from(&prefix, "-n 1", &Program::new("orphans.c", "0"));
+    job.wait_for_progress().stop_with_archive();
+    upgrade(&prefix);
+
+    let copy = kept(&job, "regrow").remove(0);
+    let planted = job.path("decoy").join(copy.strip_prefix(job.path("job")).unwrap());
+    fs::create_dir_all(planted.parent().unwrap()).unwrap();
+    fs::write(job.path("planted"), "#!/bin/sh\ntouch ran\nexit 255\n").unwrap();
+    succeed(Command::new("install").arg(job.path("planted")).arg(planted));
+    // This ssh makes the swap, and then runs the line here.
+    let swap = "chmod g+w decoy; mv job own; mv decoy job";
+    fs::write(job.path("login"), format!("#!/bin/sh\n{swap}\nshift 5\nexec sh -c \"$*\"\n")).unwrap();
+    succeed(Command::new("install").arg("-D").args([job.path("login"), job.path("bin/ssh")]));
+    let search_path = format!("{}:/usr/bin:/bin", job.path("bin").display());
+    // That address is not local, and without an interface no packet can go to it.
+    job.resume_with(|resume| resume.args(["--host-list", "fe80::1"]).env("PATH", search_path)).end_leg(2);
+    assert!(job.path("own").exists() && !job.path("ran").exists(), "the planted program has run");
+}
+
 #[test]
 fn the_job_keeps_its_regrow_too_on_a_spare_that_joins_later_and_when_it_is_resumed() {
     let (model, regrow) = (Installation::new(), tempfile::tempdir().unwrap());
@@ -125,12 +158,7 @@ fn the_job_keeps_its_regrow_too_on_a_spare_that_joins_later_and_when_it_is_resum
     let mut job = Job::run_from(&prefix, &options, &model.program("start"));
     job.wait_for_progress();
 
-    // The later command differs in one word that it says, and the later library is no library.
-    let mut command = fs::read(prefix.join("bin/regrow")).unwrap();
-    let at = command.windows(13).position(|text| text == b"is not a port").unwrap();
-    command[at] = b'I';
-    fs::write(prefix.join("later"), command).unwrap();
-    succeed(Command::new("install").args([prefix.join("later"), prefix.join("bin/regrow")]));
+    upgrade(&prefix);
     fs::write(prefix.join("lib/libmpi.so.12"), "not a library").unwrap();
     // Children are given the job's library too. The loader would complain of the other.
     job.tell("generate").wait_for_line("generated");

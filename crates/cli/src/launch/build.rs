@@ -3,6 +3,7 @@
 use crate::rights;
 use crate::words::{Result, refusal};
 use regrow_job::{Error, JobDir};
+use std::ffi::OsStr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -39,13 +40,43 @@ pub fn hand_over_other_format(path: &Path) -> Result<()> {
     become_regrow_of(path)
 }
 
+/// Runs `$1` of the directory `$0` if that is this user's alone, as [`JobDir::checked`] finds out. 126 is the shell's code for
+/// a file that it cannot run. A command line cannot hold a [guard](JobDir::guard), since anybody may read it.
+const FROM_CHECKED: &str = r#"d=/proc/self/fd/9/; { [ -O $d ] && [ "$(find $d -prune ! -perm /022)" ] && exec "$d$@"; } 9<"$0/."; echo "$0 is out of reach, or is not this user's alone" >&2; exit 126"#;
+
+/// How that ends its complaint.
+pub const NOT_ALONE: &str = "is not this user's alone";
+
+/// The start of a command line that runs `executable`, here or on another machine. The name of a job's copy will not do,
+/// since whoever may rename a directory above the job's can have that lead elsewhere by then.
+pub fn words_to_run(executable: &Path) -> Vec<&OsStr> {
+    match split_copy(executable) {
+        Some((job, copy)) => {
+            vec!["/bin/sh".as_ref(), "-c".as_ref(), FROM_CHECKED.as_ref(), job.as_ref(), copy.as_ref()]
+        }
+        None => vec![executable.as_ref()],
+    }
+}
+
+/// The same as a command for this machine.
+pub fn command_to_run(executable: &Path) -> Command {
+    let words = words_to_run(executable);
+    let mut command = Command::new(words[0]);
+    command.args(&words[1..]);
+    command
+}
+
 /// A path by which it is safe to run `executable` again, for as long as what comes with it is kept. `None` for a job's copy
 /// whose directory is no longer this user's.
 pub fn safe_path_of(executable: &Path) -> Option<(PathBuf, Option<impl Sized>)> {
-    let Some(name) = regrow_code::Name::in_path(executable.as_os_str().as_encoded_bytes()) else {
-        return Some((executable.into(), None));
-    };
-    let job = executable.ancestors().nth(name.origin().components().count() + 1)?;
+    let Some((job, copy)) = split_copy(executable) else { return Some((executable.into(), None)) };
     let checked = JobDir::checked(job).ok()??;
-    Some((checked.path().join(executable.strip_prefix(job).ok()?), Some(checked)))
+    Some((checked.path().join(copy), Some(checked)))
+}
+
+/// The job directory and the path within it, if `executable` is a job's copy.
+fn split_copy(executable: &Path) -> Option<(&Path, &Path)> {
+    let name = regrow_code::Name::in_path(executable.as_os_str().as_encoded_bytes())?;
+    let job = executable.ancestors().nth(name.origin().components().count() + 1)?;
+    Some((job, executable.strip_prefix(job).ok()?))
 }

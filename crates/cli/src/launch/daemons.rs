@@ -5,7 +5,7 @@
 use crate::contact::address;
 use crate::launch::installation::Installation;
 use crate::launch::slurm::{Allocation, Returns, StepLog};
-use crate::launch::ssh;
+use crate::launch::{build, ssh};
 use crate::words::{REFUSED, Refusal, Result, refusal};
 use regrow_control::Founder;
 use regrow_job::{JobDir, Launcher};
@@ -124,7 +124,7 @@ impl Daemons {
             "--launched".as_ref(),
         ];
         if address::is_local(founder.address.ip()) {
-            let mut command = Command::new(regrow);
+            let mut command = build::command_to_run(regrow);
             command.args(args);
             return self.start(Kind::Local(name), command, log);
         }
@@ -287,6 +287,10 @@ impl Started {
                 "ssh could not run a daemon on {name}: {}. It needs a login without a password, and Regrow at the same path as here.",
                 last_words()
             )),
+            // A daemon that has run ends its log otherwise, whatever the program's code.
+            (Kind::Local(name), Some(126)) if last_words().ends_with(build::NOT_ALONE) => {
+                Some(refusal!("machine {name}{CANNOT_START}{}.", last_words()))
+            }
             _ => None,
         }
     }

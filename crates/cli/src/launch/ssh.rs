@@ -11,7 +11,8 @@ const OPTIONS: [&str; 4] = ["-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=30"
 /// Runs `regrow ARGS` on `founder`, which must have it at the same path.
 pub fn command(founder: &Founder, regrow: &Path, args: &[&OsStr]) -> Command {
     let mut ssh = Command::new("ssh");
-    ssh.args(OPTIONS).arg(host(founder)).arg(quote(regrow.as_os_str())).args(args.iter().copied().map(quote));
+    let words = super::build::words_to_run(regrow).into_iter().chain(args.iter().copied());
+    ssh.args(OPTIONS).arg(host(founder)).args(words.map(quote));
     ssh
 }
 

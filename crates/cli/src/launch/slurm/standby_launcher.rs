@@ -11,6 +11,7 @@ use super::task::daemons_step_name;
 use crate::args::programs::continued_lines;
 use crate::commands::run::has_default_directory;
 use crate::contact::survey::Survey;
+use crate::launch::build;
 use crate::launch::installation::Installation;
 use crate::words::{self, Result, say};
 use clap::Args;
@@ -64,7 +65,7 @@ impl Allocation {
             return None;
         }
         let mut srun = self.lasting_srun(STEP_NAME, &nodes);
-        srun.arg(regrow)
+        srun.args(build::words_to_run(regrow))
             .args(["__slurm", "standby-launcher"])
             .arg(job)
             .args([&self.name, this_node])
@@ -132,7 +133,7 @@ impl Orders {
 
     fn attach(&self, regrow: &Path) -> io::Result<Child> {
         let output = File::create(self.output())?;
-        let mut attach = Command::new(regrow);
+        let mut attach = build::command_to_run(regrow);
         attach
             .arg("attach")
             .arg(&self.job)
@@ -144,7 +145,7 @@ impl Orders {
 
     fn stop_and_requeue(&self, regrow: &Path) {
         self.tell("the time limit is near, so the job is being stopped");
-        match Command::new(regrow).arg("stop").arg(&self.job).stdin(Stdio::null()).output() {
+        match build::command_to_run(regrow).arg("stop").arg(&self.job).stdin(Stdio::null()).output() {
             Ok(stop) if stop.status.code() == Some(STOPPED) => {}
             Ok(stop) => {
                 return self

@@ -1,6 +1,7 @@
 //! What srun is asked to run on each node, as a command line.
 
 use super::{Allocation, standby_launcher};
+use crate::launch::build;
 use clap::Subcommand;
 use regrow_control::Founder;
 use std::path::{Path, PathBuf};
@@ -43,7 +44,7 @@ impl Allocation {
             &daemons_step_name(job),
             &machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>(),
         );
-        srun.arg(regrow).args(["__slurm", "daemon"]).arg(job);
+        srun.args(build::words_to_run(regrow)).args(["__slurm", "daemon"]).arg(job);
         if are_new {
             srun.args(machines.iter().map(|it| format!("{},{},{}", it.name, it.address, it.rack)));
         }
