@@ -61,6 +61,28 @@ fn a_job_can_lose_no_machine_while_a_rank_cannot_be_restored() {
     job.finish();
 }
 
+fn rooted_job_with_a_spare() -> Job {
+    let program = Program::new("orphans.c", "0").through("pipe.sh");
+    let mut job = Job::run("-n 5 --machines 5 --spares 1 --checkpoint-every 200ms", &program);
+    job.wait_for_checkpoints(2).wait_until("the spare", |status| status.is_up("m5"));
+    job
+}
+
+#[test]
+fn a_drain_says_that_no_machine_can_be_lost_while_a_rank_cannot_be_restored() {
+    let said = rooted_job_with_a_spare().order("drain job m5").ends_with(0);
+    assert!(said.contains("can lose 0 machines"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "the event promises too much")]
+fn known_issue_the_event_of_a_repair_allows_for_a_rank_that_cannot_be_restored() {
+    let mut job = rooted_job_with_a_spare();
+    job.kill_machines(&["m5"]);
+    job.wait("the repair", |job| job.event_kinds().contains(&"redundancy_restored".into()).then_some(()));
+    assert!(!job.regrow("events job").contains("more machines may fail"), "the event promises too much");
+}
+
 #[test]
 fn more_than_the_job_can_lose_is_killed_only_by_force() {
     let mut job = Job::run("-n 5 --machines 5 --wait-for-machines 1s", &Program::new("limits.c", "hold"));

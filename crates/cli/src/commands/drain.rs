@@ -59,9 +59,11 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
     }
 
     let caveat = caveat.map(|it| format!(", except that {it}")).unwrap_or_default();
+    let is_rooted = Survey::take(&job).as_ref().unwrap_or(&survey).has_rooted_rank();
+    let can_lose = if is_rooted { 0 } else { liaison.view.can_lose };
     say(format_args!(
         "{listed} can be switched off{caveat}. The job can lose {} now",
-        count(liaison.view.can_lose as usize, "machine")
+        count(can_lose as usize, "machine")
     ));
     Ok(0)
 }

@@ -143,14 +143,18 @@ impl Survey {
         let unsuspected = roster.machines.iter().filter(|(id, it)| !it.lost && !suspects.contains(id));
         let missed = unsuspected.filter(|&(&id, _)| survey.has_missed(id)).count();
         survey.view.can_lose = survey.view.can_lose.saturating_sub(missed as u32);
-        // Only its own daemon knows that a rank could not be restored on another machine.
-        let is_current = |id: &IncarnationId| {
-            survey.view.roster.placement(id.rank).is_some_and(|it| it.incarnation == id.incarnation)
-        };
-        if survey.reports.iter().any(|(id, report)| report.rooted.is_some() && is_current(id)) {
+        if survey.has_rooted_rank() {
             survey.view.can_lose = 0;
         }
         Ok(survey)
+    }
+
+    /// Only its own daemon knows that a rank could not be restored on another machine, so no view allows for that.
+    pub fn has_rooted_rank(&self) -> bool {
+        let is_current = |id: &IncarnationId| {
+            self.view.roster.placement(id.rank).is_some_and(|it| it.incarnation == id.incarnation)
+        };
+        self.reports.iter().any(|(id, report)| report.rooted.is_some() && is_current(id))
     }
 
     /// Whether the machine did not answer, though the job has not ended.
