@@ -18,7 +18,7 @@ Only an empty file in `JOB/started` told a daemon's first life from a later one,
   With a majority alone, three of five that came back with unused copies knew exactly what they would at a first start to which two never came.
 - A job that `regrow run` or `regrow resume` launches says so in `job.json`. Only a daemon that has the launcher's flag, `--launched`, is then in its first life. The launcher starts each once, and the flag is on no disk, so no state of the job directory can found such a job again.
 
-**What is left cannot be fixed.** It concerns a job of `regrow init` or `regrow resume --no-start`, whose daemons start it by themselves. If every founder comes back with an unused copy, and hears nobody else, each disk and each message is as it was at the first start. So it is if most come back to a shared directory that has been put back to before the start.
+**What is left cannot be fixed within the job directory,** but [a mark beside the program's files](second-start-after-init.md) narrows it. It concerns a job of `regrow init` or `regrow resume --no-start`, whose daemons start it by themselves. If every founder comes back with an unused copy, and hears nobody else, each disk and each message is as it was at the first start. So it is if most come back to a shared directory that has been put back to before the start.
 Any rule that starts the job the first time therefore starts it again. A token does not help: one that comes with the directory or the daemons' command lines comes again, and one that somebody must give once makes that somebody a launcher, which is `regrow run`.
 
 ## Cost

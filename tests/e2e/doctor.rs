@@ -218,3 +218,21 @@ fn a_limit_on_files_that_leaves_no_room_for_the_ranks_of_lost_machines_draws_a_w
     let warning = ("warning limits 10.9.0.1:", "to take over from lost machines");
     clinic.assert_finds(&format!("-n 210 --log-memory 1MiB {HOSTS}"), &[warning]);
 }
+
+#[test]
+fn what_run_refuses_is_fatal() {
+    let clinic = Clinic::new();
+    let finds =
+        |options, expected| clinic.assert_finds(&format!("--log-memory 16MiB {options}"), &[expected]);
+    finds("--job jobs/tide --store jobs/tide/store", ("FATAL job", "lies in the job directory"));
+
+    clinic.shell("mkdir -p -m 700 store/m0");
+    let used = fs::File::open(clinic.0.path().join("store/m0")).unwrap();
+    used.lock().unwrap();
+    finds("--machines 1 --store store", ("FATAL machines", "another daemon is using it"));
+
+    for line in ["/bin/no-shell", "/usr/bin/env no-shell"] {
+        clinic.shell(&format!("echo '#!{line}' >model"));
+        finds("", ("FATAL machines", "no-shell, which cannot be run"));
+    }
+}

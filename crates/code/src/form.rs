@@ -134,7 +134,7 @@ pub fn is_go(head: &[u8]) -> bool {
 }
 
 /// What the kernel starts in order to run a file.
-pub(crate) enum Interpreter {
+pub enum Interpreter {
     /// The GNU C library's dynamic loader.
     Loader(PathBuf),
     /// What follows `#!`: a program, and perhaps one argument.
@@ -142,7 +142,7 @@ pub(crate) enum Interpreter {
 }
 
 /// `None` for all else, such as a static program. A kept program gives the loader of its original.
-pub(crate) fn interpreter(file: &impl AsFd) -> io::Result<Option<Interpreter>> {
+pub fn interpreter(file: &impl AsFd) -> io::Result<Option<Interpreter>> {
     let mut failure = None;
     let found = interpreter_in(rustix::fs::fstat(file)?.st_size as u64, |bytes, at| {
         rustix::io::pread(file, bytes, at).map_err(|errno| failure = Some(errno.into())).ok()

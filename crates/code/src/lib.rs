@@ -39,7 +39,7 @@ pub mod unwatched;
 pub use aliases::{ALIASES, LIBRARY};
 pub use bindings::{is_cxx_bindings, is_network_library};
 pub use client::{Client, Launch};
-pub use form::{Alteration, Form, is_go};
+pub use form::{Alteration, Form, Interpreter, interpreter, is_go};
 pub use name::Name;
 pub use preload::Preload;
 pub use resolver::{Found, Loaded, Resolver, Runnable};

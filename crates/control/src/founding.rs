@@ -45,11 +45,15 @@ struct Vote {
     silence: u64,
 }
 
+/// No job starts without most of these in their first life.
+pub fn first_voters(founders: &[Founder], k: usize) -> Vec<&Founder> {
+    spread(founders.iter().map(|founder| (founder, founder.rack.as_str())).collect(), voters_for(k))
+}
+
 impl Founding {
     pub fn new(config: &Config) -> Founding {
-        let founders = config.founders.iter().map(|founder| (founder, founder.rack.as_str())).collect();
         let vote = |founder: &Founder| Vote { founder: founder.clone(), holder: None, silence: 0 };
-        let votes = spread(founders, voters_for(config.k)).into_iter().map(vote).collect();
+        let votes = first_voters(&config.founders, config.k).into_iter().map(vote).collect();
         let mut founding = Founding {
             votes,
             arrivals: BTreeMap::new(),

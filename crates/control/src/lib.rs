@@ -31,6 +31,7 @@ mod watch;
 pub use config::{Config, Founder, deal_ranks};
 pub use control::{Control, PAUSE_PER_MACHINE};
 pub use event::{Event, What, explain_stop};
+pub use founding::first_voters;
 pub use message::{MAX_DATAGRAM, Output};
 pub use rules::{
     Berth, Command, LEAST_ARCHIVES_KEPT, Ledger, MOST_FAULTS, Past, STOPPED, Silence, USUAL_CALM,

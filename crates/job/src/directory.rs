@@ -268,6 +268,23 @@ impl JobDir {
         }
     }
 
+    /// Deletes a new job whose start has been refused, so that the command can be given again. Call once its daemons are gone.
+    /// It stays if a rank may have run, and so keeps a second start from the files of the first. If the directory `was_there`
+    /// before the job, it is only emptied.
+    pub fn remove_unless_run(&self, was_there: bool) {
+        let has_run = regrow_nfs::try_exists(self.claims()).unwrap_or(true)
+            || self.is_under_way()
+            || self.last_exit_record().is_some_and(|it| !it.view.roster.ranks.is_empty());
+        let checked = ownership::Checked::open(&self.path).ok().flatten();
+        let Some(checked) = checked.filter(|it| !has_run && self.has_key_in(&it.path())) else { return };
+        for entry in regrow_nfs::read_dir(checked.path()).into_iter().flatten().flatten() {
+            let _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
+        }
+        if !was_there {
+            let _ = fs::remove_dir(&self.path);
+        }
+    }
+
     /// Whether it is certain that no job has run in `path`. One that has lost its description may still have archives, and
     /// has written the user's files.
     pub fn is_unused(path: &Path) -> Result<bool, Error> {
@@ -323,6 +340,7 @@ impl JobDir {
             .and_then(|()| files::sync_directory(&directory))
             .is_ok()
             && !self.is_under_way()
+            && crate::first_votes::claim(self, name)
     }
 
     /// Whether a daemon other than `name` has started from this very directory. A mark holds its own inode number, which a copy of it has not.

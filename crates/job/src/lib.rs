@@ -47,6 +47,7 @@ mod directory;
 mod error;
 mod exit_record;
 mod files;
+mod first_votes;
 mod history;
 mod input;
 mod lateness;

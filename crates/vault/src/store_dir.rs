@@ -69,6 +69,11 @@ impl StoreDir {
         }
     }
 
+    pub fn check(path: &Path) -> io::Result<()> {
+        // A child that is being started would keep a lock that is merely dropped.
+        if path.exists() { claim(path).map(|directory| _ = directory.unlock()) } else { Ok(()) }
+    }
+
     /// Deletes what a vault that was killed has left, if no other can be using the directory. `also` runs first.
     pub fn clear(path: &Path, also: impl FnOnce()) {
         let Some(directory) =

@@ -82,6 +82,11 @@ impl Vault {
         Vault::open_with_patience(dir, credentials, PATIENCE, on_event)
     }
 
+    /// Fails if something is at `dir` that would keep a vault from opening there now. It makes and deletes nothing.
+    pub fn check(dir: &Path) -> io::Result<()> {
+        StoreDir::check(dir)
+    }
+
     /// Deletes what a vault that was killed has left in `dir`, and calls `also`, unless another may be using it.
     pub fn clear(dir: &Path, also: impl FnOnce()) {
         StoreDir::clear(dir, also);

@@ -101,7 +101,23 @@ fn most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory(
 
 #[test]
 fn all_machines_of_a_job_that_had_a_launcher_do_not_start_it_again_from_unused_copies() {
-    let mut job = Job::run("-n 5 --machines 5 --wait-for-machines 8s", &Program::new("orphans.c", "0"));
+    assert_no_second_start(Job::run(
+        "-n 5 --machines 5 --wait-for-machines 8s",
+        &Program::new("orphans.c", "0"),
+    ));
+}
+
+#[test]
+fn all_machines_of_a_job_from_init_do_not_start_it_again_from_a_directory_that_has_been_put_back() {
+    let mut job = Job::init("-n 5 --machines 5 --wait-for-machines 8s", &Program::new("orphans.c", "0"));
+    if rustix::fs::setxattr(job.path(""), "user.trial", b"", rustix::fs::XattrFlags::empty()).is_err() {
+        return eprintln!("skipped: this file system takes no extended attributes");
+    }
+    job.start_nodes(5).attach();
+    assert_no_second_start(job);
+}
+
+fn assert_no_second_start(mut job: Job) {
     job.wait_for_progress().cut_all_power();
     for entry in std::fs::read_dir(job.path("job")).unwrap().flatten() {
         if ["job.json", "key", "stdin", "code"].iter().all(|unused| entry.file_name() != *unused) {

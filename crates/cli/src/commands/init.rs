@@ -11,6 +11,7 @@ use std::path::Path;
 pub fn init(path: &Path, options: &JobOptions) -> Result<i32> {
     let description = describe(options, &options.programs()?, random::new_id()?, path)?;
     if options.store.is_some() && description.hosts.iter().all(|host| address::is_local(host.address.ip())) {
+        checks::new_job(&description)?;
         checks::writable(&description.store)?;
     }
     let input = input::read()?;

@@ -28,12 +28,15 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     checks::system_if_used(&description)?;
     binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
     checks::ports(&description)?;
+    checks::new_job(&description)?;
+    checks::machines_here(&description)?;
     if options.store.is_some() {
         checks::store(&description)?;
     }
 
     let input = input::read()?;
     let signals = Signals::catch()?;
+    let was_there = regrow_nfs::exists(&path);
     let job = describe::create(&path, description, &input)?;
     let mut directory = Litter(is_throwaway.then(|| path.clone()));
     let _receiver = input.receive_rest(&job);
@@ -44,6 +47,10 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
         }
     }
     let code = launch(&job, &options.on, run.tag_output, manner, &signals);
+    // A log that the user is sent to stays.
+    if code.as_ref().is_err_and(|refusal| !refusal.0.contains(&*job.path().join("logs").to_string_lossy())) {
+        job.remove_unless_run(was_there);
+    }
     if directory.0.take_if(|_| way_on::needs_directory(&job)).is_some() {
         say(format_args!("the job directory {} stays, until you delete it", job.path().display()));
     }

@@ -1,6 +1,7 @@
 //! What can be found wrong on this machine before any daemon has started.
 
 use crate::contact::address;
+use crate::launch::{describe, program};
 use crate::words::{Result, refusal};
 use regrow_job::Description;
 use std::fs::DirBuilder;
@@ -44,6 +45,34 @@ pub fn ports(description: &Description) -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+/// What rules out a new job as a whole. Nothing is changed.
+pub fn new_job(description: &Description) -> Result<()> {
+    let (home, store) = (description.home.as_ref(), describe::home_of(&description.store));
+    let is_inside = home.zip(store).is_some_and(|(home, store)| store.starts_with(home));
+    if is_inside && !description.has_own_store && is_used_here(description) {
+        return Err(refusal!(
+            "the store {} lies in the job directory, which must be empty. Choose another with --store.",
+            description.store.display()
+        ));
+    }
+    Ok(())
+}
+
+/// What rules out a new job on `name`, which is this machine. Nothing is changed.
+pub fn machine(description: &Description, name: &str) -> Result<()> {
+    description.distinct_programs().try_for_each(|it| program::check_interpreter(description, it))?;
+    let store = description.store_of(name, None);
+    regrow_vault::Vault::check(&store).map_err(|cause| {
+        refusal!("cannot use the store {}: {cause}. Choose another with --store.", store.display())
+    })
+}
+
+/// The same for each machine that is on this computer.
+pub fn machines_here(description: &Description) -> Result<()> {
+    let mut here = description.hosts.iter().filter(|host| address::is_local(host.address.ip()));
+    here.try_for_each(|host| machine(description, &host.name))
 }
 
 pub fn store(description: &Description) -> Result<()> {

@@ -20,17 +20,23 @@ use std::time::SystemTime;
 const DEFAULT_K: u32 = 3;
 
 pub fn create(path: &Path, description: Description, input: &Input) -> Result<JobDir> {
+    let was_there = regrow_nfs::exists(path);
     let job = JobDir::create(path, Description { input: input.check(), ..description })?;
-    input.keep(&job)?;
+    fill(&job, input).inspect_err(|_| job.remove_unless_run(was_there))?;
+    Ok(job)
+}
+
+fn fill(job: &JobDir, input: &Input) -> Result<()> {
+    input.keep(job)?;
     if job.description().protection {
-        regrow_node::keep_build(&job).map_err(|cause| {
+        regrow_node::keep_build(job).map_err(|cause| {
             refusal!(
-                "cannot keep a copy of the program and its libraries in {}: {cause}. Delete that directory, and use one with more room.",
+                "cannot keep a copy of the program and its libraries in {}: {cause}. Use a directory with more room.",
                 job.path().display()
             )
         })?;
     }
-    Ok(job)
+    Ok(())
 }
 
 /// Describes the job that will be in the directory `job`. Nothing is written yet.

@@ -2,7 +2,10 @@
 
 use crate::words::{Result, refusal};
 use goblin::elf::{Elf, header};
+use regrow_code::Interpreter;
+use regrow_job::{Description, Program};
 use rustix::fs::Access;
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 const OWN_ARCHITECTURE: u16 =
@@ -71,6 +74,33 @@ pub fn check(path: &Path) -> Result<()> {
             "{shown} is linked to {mpi} ({library}), and Regrow replaces only MPICH's ABI. Rebuild it with Regrow's or MPICH's mpicc or mpifort."
         )),
         None => Ok(()),
+    }
+}
+
+/// Fails if this machine lacks what the kernel, or `env`, would start in order to run `program`.
+pub fn check_interpreter(job: &Description, program: &Program) -> Result<()> {
+    let found = regrow_nfs::open(&program.path).and_then(|file| regrow_code::interpreter(&file));
+    let (interpreter, argument) = match found {
+        Ok(Some(Interpreter::Script(interpreter, argument))) => (interpreter, argument),
+        Ok(Some(Interpreter::Loader(loader))) => (loader, None),
+        _ => return Ok(()),
+    };
+    let missing = |name: &dyn Display| {
+        refusal!(
+            "{} needs the interpreter {name}, which cannot be run here. Install that, or name another.",
+            program.path.display()
+        )
+    };
+    if !is_executable(&program.cwd.join(&interpreter)) {
+        return Err(missing(&interpreter.display()));
+    }
+    let is_name = |word: &&str| !word.starts_with('-') && !word.contains(['=', ' ', '\t']);
+    let name = argument.as_deref().and_then(Path::to_str).filter(is_name);
+    match (name, program.variables.get("PATH").or(job.environment.get("PATH"))) {
+        (Some(name), Some(search_path)) if interpreter.ends_with("env") => {
+            find(name, search_path, &program.cwd).map(drop).map_err(|_| missing(&name))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Bad input gets one clear message and code 2, and leaves nothing running.
 
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Outcome, Sandbox};
+use std::fs::File;
 use std::net::TcpListener;
 
 #[track_caller]
@@ -174,4 +175,44 @@ fn a_store_on_a_file_system_that_is_no_disk_of_this_computer_draws_a_warning() {
         let has_warning = outcome.stderr.contains("seems to be on a shared file system");
         assert_eq!((outcome.code, has_warning), (Some(0), is_warned), "{outcome:?}");
     }
+}
+
+#[test]
+fn a_command_whose_answer_cannot_be_written_says_so_and_fails() {
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job -n 1 --machines 1 -- true").code, Some(0));
+    let questions = ["status job", "events job --json", "top job --once", "report job -o -", "targets job"];
+    for line in questions.into_iter().chain(["completions bash", "--help", "--version"]) {
+        let mut command = sandbox.command(&format!("regrow {line}"));
+        let outcome = Outcome::from(command.stdout(File::create("/dev/full").unwrap()).output().unwrap());
+        assert!(outcome.code == Some(1) && outcome.stderr.contains("No space left"), "{line}: {outcome:?}");
+
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        assert_eq!(command.stdout(writer).output().unwrap().status.code(), Some(0), "{line}");
+    }
+}
+
+#[test]
+fn a_refused_run_leaves_no_job_directory() {
+    let sandbox = Sandbox::new();
+    sandbox.shell(
+        r"mkdir -m 700 store store/m0; echo '#!/bin/no-shell' >script; printf '#!/bin/sh\nexit 255' >bin/ssh
+          chmod +x script bin/ssh",
+    );
+    let used = File::open(sandbox.path("store/m0")).unwrap();
+    used.lock().unwrap();
+    for (rest, words) in [
+        ("--machines 1 --store store true", "another daemon is using it"),
+        ("--store job/store true", "lies in the job directory"),
+        ("./script", "needs the interpreter /bin/no-shell"),
+        ("--host-list fe80::1 true", "ssh could not run a daemon"),
+    ] {
+        let outcome = sandbox.run(&format!("regrow run --job job {rest}"));
+        assert!(outcome.code == Some(2) && outcome.stderr.contains(words), "{outcome:?}");
+        assert!(!sandbox.path("job").exists(), "{rest}");
+    }
+    sandbox.shell("mkdir job");
+    assert_eq!(sandbox.run("regrow run --job job --host-list fe80::1 true").code, Some(2));
+    assert_eq!(sandbox.path("job").read_dir().unwrap().count(), 0);
 }

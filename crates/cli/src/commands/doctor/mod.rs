@@ -26,7 +26,7 @@ pub use trial::rank as trial_rank;
 use crate::args::DoctorArgs;
 use crate::commands::run;
 use crate::launch::slurm::Allocation;
-use crate::launch::{binding, describe};
+use crate::launch::{binding, checks, describe};
 use crate::random;
 use crate::words::{Result, answer, count};
 use dialogue::{Plan, Request};
@@ -60,6 +60,9 @@ pub fn doctor(args: &DoctorArgs) -> Result<i32> {
 fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findings) -> Result<()> {
     let on = &args.run.options.on;
     check_layout(&job, findings);
+    if let Err(refusal) = checks::new_job(&job) {
+        findings.fatal(Topic::Job, refusal.to_string());
+    }
     match binding::check(&job, on) {
         Ok(warning) => warning.into_iter().for_each(|text| findings.warn(Topic::Job, format!("{text}."))),
         Err(refusal) => findings.fatal(Topic::Job, refusal.to_string()),
