@@ -368,6 +368,12 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank that has diverged could write a file before the halt](bugs/diverged-rank-writes.md) | the receipts did not say where among its calls a rank printed |
 | [Threads that write files](bugs/threads-write-files.md) | replay did not keep their order |
 | [The batch host](bugs/batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
+| [What a drain said could be lost](bugs/drain-overstates-can-lose.md) | it did not allow for a rank that cannot be restored |
+| [What `doctor` passed](bugs/doctor-passes-what-run-refuses.md) | a store in use or in the job directory, and a missing interpreter; a refused `run` left its directory |
+| [A full stdout](bugs/full-stdout.md) | commands gave 0 though their answer was not written |
+| [A launcher that is cut off](bugs/cut-off-launcher-says-halted.md) | outside Slurm it exited with 70 while the job ran on |
+| [A second start after `init`](bugs/second-start-after-init.md) | daemons started a job again from a job directory that had been put back |
+| [The job's copy run by name](bugs/copy-of-regrow-run-by-name.md) | after an upgrade, daemons were started by a path that another user could swap |
 | [A first launcher that was killed as it started failed the batch job](bugs/first-launcher-killed.md) | the script requeued a job that it would not start again |
 | [No console](bugs/no-console.md) | a rank blocked for good once its output had filled its log |
 | [A failure during a command halted the job](bugs/command-cut-short.md) | nothing recorded how far it had got |

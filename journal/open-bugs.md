@@ -14,18 +14,13 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 
 ## There was no time
 
-- A late stdin whose launcher dies, and a `TMPDIR` that only other computers cannot make.
+- A `TMPDIR` that only other computers cannot make.
 - On NFS: an append after a freeze, which must strike within microseconds of one call, and what is left of the wait of 90 s. A deleted scratch file can also [show no link](bugs/scratch-file-shows-no-link-on-nfs.md) after a restore. These need the emulated computer.
 - A paused machine's lock on another file server than the job directory's, which needs two servers.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - The last call of a resume that is cut off, and a line that is appended just as a resume cuts a common log.
-- A machine that loses packets.
-- Metrics that anyone can read.
-- The gaps of `doctor`, a launcher that is cut off over ssh, and a full stdout.
 - A daemon's growth with each loss.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
 - A pointer into two or three small records, which needs gfortran 13 or later.
 - [A command that is killed as it appends on NFS](bugs/command-killed-in-its-turn.md), which needs the emulated computer.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
-- What `regrow drain` says of the batch host, and the failures under Slurm that end a job.
-- The loss of a rack that is not named, or is too large.

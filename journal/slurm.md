@@ -89,6 +89,18 @@ At the limit, on `scancel` and on preemption, Slurm sends SIGTERM to every proce
 ranks that are dying, so SIGTERM keeps its meaning: end now. The stop has to come earlier, from `--signal=B:USR1`. The trap is in the batch script
 and not in `regrow run`, because the script has to tell that stop, after which it requeues, from a user's, after which it must not.
 
+## What still ends a job
+
+| Case | Is there a way? |
+|---|---|
+| The batch host is shut down in order | None is known. Slurm ends the allocation when it hears that the script has ended. A script that ignores SIGTERM is killed next, which Slurm hears too. The process that tells it is root's |
+| It reboots before Slurm has noticed | None is known. The controller requeues the job as the node registers without the script, whatever `--no-kill` says. Taking the node out first races with the reboot |
+| An allocation that has lent k nodes is cancelled | Slurm signals its ranks and daemons together, so there is no time to drain. Its nodes would have to count as one rack, on top of their own |
+| A requeue before the first archive | Yes, but it is Regrow's to build: changes to files would have to be recorded from the start, and a resume able to begin there. There was no time. The first archive is begun after a minute |
+
+Running the script on a node of its own does not help: that node can fail too. An allocation from `salloc --no-shell` has no batch host, but cannot be requeued, and was not tried.
+`batch::requeueing` has expected failures for all but the reboot, whose requeue it demands.
+
 ## Knowing of `--no-kill`
 
 Two jobs, with it and without, had the same environment and the same `scontrol show job -d`. So Regrow looks where the option can have been written. Without

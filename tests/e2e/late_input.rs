@@ -41,6 +41,17 @@ fn stdin_that_had_not_come_at_a_stop_halts_the_rank_that_reads_it() {
 }
 
 #[test]
+#[should_panic(expected = "nobody reads the job's stdin")]
+fn known_issue_late_stdin_outlives_the_launcher() {
+    let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "itself"));
+    job.wait_for_line("started").kill_launcher();
+    pipe.write_all(b"1 2 3\n").expect("nobody reads the job's stdin");
+    drop(pipe);
+    job.attach();
+    assert_eq!(job.finish_or_report().stdout, "started\nsum 6\n");
+}
+
+#[test]
 fn a_stored_stdin_that_cannot_be_opened_is_not_taken_for_an_empty_one() {
     let mut job = Job::init(THREE, &Program::new("late_input.c", "itself"));
     let _ = std::fs::remove_file(job.path("job/stdin"));

@@ -1,7 +1,7 @@
 //! The ways in which an allocation ends before its job does, which then goes on from an archive.
 
 use super::{MODEL, example, finish, machines_of_ranks};
-use regrow_tests::{Job, Slurm, Status};
+use regrow_tests::{Job, Program, Slurm, Status};
 use rustix::process::Signal;
 
 const OFTEN: &str = "ARCHIVE_EVERY=2s";
@@ -116,4 +116,38 @@ fn scancel_is_no_failure_and_the_job_goes_on_when_it_is_submitted_again() {
     wait_for_resumption(&mut job);
     let stderr = finish(&slurm, job).stderr;
     assert!(stderr.contains("in 2 legs") && !stderr.contains("did not recover"), "{stderr}");
+}
+
+/// The script goes on only if this check passes.
+#[test]
+#[should_panic(expected = "has no archive")]
+fn known_issue_a_job_that_is_requeued_before_its_first_archive_goes_on() {
+    let mut job = Job::run("-n 1", &Program::new("orphans.c", "0"));
+    let (code, said) = job.wait_for_progress().cut_all_power().command("resume --check job");
+    assert_eq!(code, 0, "{said}");
+}
+
+#[test]
+#[should_panic(expected = "all ranks have been ended")]
+fn known_issue_an_allocation_outlives_the_shutdown_of_its_batch_host() {
+    let (slurm, mut job) = example(6, "");
+    slurm.signal("n1", Signal::TERM);
+    let is_running = || slurm.field(1, "JobState") == "RUNNING" && slurm.field(1, "Restarts") == "0";
+    job.wait("the end or a recovery", |job| {
+        (!is_running() || job.stderr().contains("has caught up")).then_some(())
+    });
+    assert!(is_running(), "all ranks have been ended");
+}
+
+#[test]
+#[should_panic(expected = "the job has halted")]
+fn known_issue_a_job_survives_when_an_allocation_that_has_lent_it_k_nodes_is_cancelled() {
+    let (slurm, mut job) = example(9, "sed -i 's/--spares 2/& --wait-for-machines 5s/' coast.sbatch;");
+    slurm.shell(&job, "sbatch --no-kill --nodes=3 --wrap 'regrow join job'");
+    job.wait_until("the spares", |status| ["n7", "n8", "n9"].iter().all(|name| status.is_up(name)));
+    // The five that are left all vote.
+    slurm.shell(&job, "regrow drain job --force n3 n4 n5 n6 && scancel 2");
+    job.wait("the lent nodes to go", |_| (slurm.field(2, "JobState") != "RUNNING").then_some(()));
+    job.tell("stop").wait("the end", |_| (slurm.field(1, "JobState") != "RUNNING").then_some(()));
+    assert!(!job.stderr().contains("halted"), "the job has halted");
 }

@@ -113,3 +113,23 @@ fn a_machine_with_other_libraries_takes_over_with_those_that_the_job_began_with(
         cluster.end_orphans();
     }
 }
+
+/// Three machines share a power supply. With `--racks 3` the job survives that.
+fn lose_a_rack(options: &str) {
+    let mut cluster = Cluster::run_orphans(&format!("-n 6 {options} {BRIEFLY}"));
+    cluster.lose(&["m0", "m1", "m2"]).tell("enough");
+    cluster.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!cluster.stderr().contains("halted"), "the loss of the rack has halted the job");
+}
+
+#[test]
+#[should_panic(expected = "the loss of the rack has halted the job")]
+fn known_issue_a_job_survives_the_loss_of_a_rack_that_is_not_named() {
+    lose_a_rack("--machines 9");
+}
+
+#[test]
+#[should_panic(expected = "the loss of the rack has halted the job")]
+fn known_issue_a_job_survives_the_loss_of_one_of_two_racks() {
+    lose_a_rack("--machines 6 --racks 2");
+}

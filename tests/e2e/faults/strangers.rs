@@ -92,3 +92,16 @@ fn garbage_takes_no_room_in_the_queue_for_gossip() {
     job.tell("enough");
     assert_no_orphans(&job.finish());
 }
+
+#[test]
+#[should_panic(expected = "a stranger has read")]
+fn known_issue_metrics_show_a_stranger_no_addresses() {
+    let mut job = Job::run("-n 1 --machines 1 --metrics-port 19477", &Program::new("orphans.c", "0"));
+    let ip = job.wait_for_progress().status().machines[0].address.ip();
+    let answer = job.wait("an answer", |_| {
+        let mut stream = TcpStream::connect((ip, 19477)).ok()?;
+        stream.write_all(b"GET /targets HTTP/1.1\r\nHost: test\r\n\r\n").ok()?;
+        std::io::read_to_string(stream).ok().filter(|it| !it.is_empty() && !it.starts_with("HTTP/1.1 503"))
+    });
+    assert!(!answer.contains(&ip.to_string()), "a stranger has read {answer}");
+}
