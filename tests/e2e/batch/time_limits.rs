@@ -38,3 +38,18 @@ fn lent_nodes_are_drained_though_the_first_try_is_called_off() {
     job.wait("the refusal", |job| slurm.shell(job, "cat slurm-2.out").contains("called off").then_some(()));
     job.tell("go").wait_until("the drain", |status| status.machine("n6").unwrap().state == "drained");
 }
+
+#[test]
+fn lent_nodes_are_drained_though_one_of_them_never_started() {
+    let slurm = Slurm::start(7);
+    let mut job = start(&slurm);
+    slurm.shell(&job, "mkdir job/logs/n7.log");
+    super::lend_in_haste(&slurm, &job, 2);
+    job.wait_until("the spare", |status| status.is_up("n6"));
+    slurm.shell(&job, "echo 0:00 >soon && mv soon left");
+    job.wait("the drain", |job| {
+        let said = slurm.shell(job, "cat slurm-2.out");
+        assert!(!said.contains("has no machine called"), "{said}");
+        (job.status().machine("n6").unwrap().state == "drained").then_some(())
+    });
+}

@@ -57,9 +57,8 @@ pub fn join(path: &Path) -> Result<i32> {
         allocation.name,
         count(machines.len(), "spare")
     ));
-    let names = machines.into_iter().map(|machine| machine.name).collect();
-    let args = DrainArgs { job: job.path().into(), machines: names, racks: Vec::new(), force: true };
-    std::thread::spawn(move || drain_before_the_limit(&allocation, &args));
+    let (names, path) = (Vec::from_iter(machines.into_iter().map(|it| it.name)), job.path().to_owned());
+    std::thread::spawn(move || drain_before_the_limit(&allocation, &path, &names));
     while daemons.any_running() {
         if let Some(signal) = signals.take() {
             return Ok(128 + signal);
@@ -77,7 +76,7 @@ pub fn join(path: &Path) -> Result<i32> {
 }
 
 /// At the limit all of its nodes would fail at once, and those may be more than the job can lose.
-fn drain_before_the_limit(allocation: &Allocation, args: &DrainArgs) {
+fn drain_before_the_limit(allocation: &Allocation, job: &Path, names: &[String]) {
     let mut margin = None;
     loop {
         // An operator may change the limit, and Slurm may fail to answer.
@@ -89,7 +88,7 @@ fn drain_before_the_limit(allocation: &Allocation, args: &DrainArgs) {
         if left <= margin {
             say(format_args!("Slurm job {} is near its time limit", allocation.name));
             // A rank may hold something for a while that keeps it from moving.
-            while let Err(refusal) = drain(args) {
+            while let Err(refusal) = drain_those_known(job, names) {
                 say(refusal);
                 std::thread::sleep(TRY_AGAIN_AFTER);
             }
@@ -97,4 +96,17 @@ fn drain_before_the_limit(allocation: &Allocation, args: &DrainArgs) {
         }
         std::thread::sleep((left - margin).min(MARGIN / 4));
     }
+}
+
+/// The job has never heard of a node whose daemon did not start, and forgets one that was lost long ago.
+fn drain_those_known(path: &Path, names: &[String]) -> Result<i32> {
+    let job = JobDir::open(path)?;
+    let survey = Survey::take_patiently(&job)?;
+    survey.require_running(&job)?;
+    let is_known = |name: &&String| survey.view.roster.machines.values().any(|it| it.name == **name);
+    let machines = Vec::from_iter(names.iter().filter(is_known).cloned());
+    if machines.is_empty() {
+        return Ok(0);
+    }
+    drain(&DrainArgs { job: path.into(), machines, racks: Vec::new(), force: true })
 }
