@@ -9,7 +9,8 @@ An independent test of the operator's tools found that `doctor` gave 0 for a sto
 
 ## Fix
 
-`checks::new_job` and `checks::machine` look for them, the second with the vault's own code. `run` calls it for the machines on its computer, and each of the doctor's examiners for its own.
+Both commands call `checks::new_job` and `checks::interpreters`. Each examiner tries its store with the code with which a daemon claims it.
+At first `run` tried the stores on its own computer too. That refused a job under Slurm which may start without a few nodes, so it leaves them to its daemons.
 An interpreter is not demanded of a login node that runs no rank.
 
 A `run` or `init` that is refused after it has made the job directory removes it. It stays if a rank may have run, since a batch script would then start again over the program's files, or if the refusal names a log in it.

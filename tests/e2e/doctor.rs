@@ -229,10 +229,10 @@ fn what_run_refuses_is_fatal() {
     clinic.shell("mkdir -p -m 700 store/m0");
     let used = fs::File::open(clinic.0.path().join("store/m0")).unwrap();
     used.lock().unwrap();
-    finds("--machines 1 --store store", ("FATAL machines", "another daemon is using it"));
+    finds("--machines 1 --store store", ("FATAL store", "another daemon is using it"));
 
     for line in ["/bin/no-shell", "/usr/bin/env no-shell"] {
         clinic.shell(&format!("echo '#!{line}' >model"));
-        finds("", ("FATAL machines", "no-shell, which cannot be run"));
+        finds("", ("FATAL program", "no-shell, which cannot be run"));
     }
 }

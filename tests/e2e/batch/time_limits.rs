@@ -43,13 +43,15 @@ fn lent_nodes_are_drained_though_the_first_try_is_called_off() {
 fn lent_nodes_are_drained_though_one_of_them_never_started() {
     let slurm = Slurm::start(7);
     let mut job = start(&slurm);
-    slurm.shell(&job, "mkdir job/logs/n7.log");
+    let status = job.status();
+    let free = Vec::from_iter((1..=7).map(|it| format!("n{it}")).filter(|it| status.machine(it).is_none()));
+    slurm.shell(&job, &format!("mkdir job/logs/{}.log", free[1]));
     super::lend_in_haste(&slurm, &job, 2);
-    job.wait_until("the spare", |status| status.is_up("n6"));
+    job.wait_until("the spare", |status| status.is_up(&free[0]));
     slurm.shell(&job, "echo 0:00 >soon && mv soon left");
     job.wait("the drain", |job| {
         let said = slurm.shell(job, "cat slurm-2.out");
         assert!(!said.contains("has no machine called"), "{said}");
-        (job.status().machine("n6").unwrap().state == "drained").then_some(())
+        (job.status().machine(&free[0]).unwrap().state == "drained").then_some(())
     });
 }

@@ -29,7 +29,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
     checks::ports(&description)?;
     checks::new_job(&description)?;
-    checks::machines_here(&description)?;
+    checks::interpreters_if_used(&description)?;
     if options.store.is_some() {
         checks::store(&description)?;
     }

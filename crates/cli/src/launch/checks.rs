@@ -60,19 +60,14 @@ pub fn new_job(description: &Description) -> Result<()> {
     Ok(())
 }
 
-/// What rules out a new job on `name`, which is this machine. Nothing is changed.
-pub fn machine(description: &Description, name: &str) -> Result<()> {
-    description.distinct_programs().try_for_each(|it| program::check_interpreter(description, it))?;
-    let store = description.store_of(name, None);
-    regrow_vault::Vault::check(&store).map_err(|cause| {
-        refusal!("cannot use the store {}: {cause}. Choose another with --store.", store.display())
-    })
+/// Call on a computer that is to run ranks.
+pub fn interpreters(description: &Description) -> Result<()> {
+    description.distinct_programs().try_for_each(|it| program::check_interpreter(description, it))
 }
 
-/// The same for each machine that is on this computer.
-pub fn machines_here(description: &Description) -> Result<()> {
-    let mut here = description.hosts.iter().filter(|host| address::is_local(host.address.ip()));
-    here.try_for_each(|host| machine(description, &host.name))
+/// The same on one that starts the job.
+pub fn interpreters_if_used(description: &Description) -> Result<()> {
+    if is_used_here(description) { interpreters(description) } else { Ok(()) }
 }
 
 pub fn store(description: &Description) -> Result<()> {

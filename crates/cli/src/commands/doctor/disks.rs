@@ -114,6 +114,12 @@ pub fn try_store(
         findings.fatal(Topic::Store, refusal.to_string());
         return None;
     }
+    let own = job.store_of(name, None);
+    if let Err(cause) = regrow_vault::Vault::check(&own) {
+        let text = format!("cannot use the store {}: {cause}. Choose another with --store.", own.display());
+        findings.fatal(Topic::Store, text);
+        return None;
+    }
     let attempt = || {
         let mark = Mark::leave(directory, job.id, &format!("store-{name}"), computer)?;
         let (free, mut file) = (free(directory), tempfile::tempfile_in(directory)?);

@@ -31,8 +31,8 @@ pub fn examine(name: Option<String>) -> Result<i32> {
     // One of them may end this process.
     findings.take().map(Answer::Finding).for_each(tell);
     disks::look_for_marks(&plan, findings);
-    if let Err(refusal) = checks::machine(job, &name) {
-        findings.fatal(Topic::Machines, refusal.to_string());
+    if let Err(refusal) = checks::interpreters(job) {
+        findings.fatal(Topic::Program, refusal.to_string());
     }
     let computer = read("/proc/sys/kernel/random/boot_id");
     let (store, mark) = disks::try_store(job, &name, &computer, findings).unzip();
