@@ -368,6 +368,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank that has diverged could write a file before the halt](bugs/diverged-rank-writes.md) | the receipts did not say where among its calls a rank printed |
 | [Threads that write files](bugs/threads-write-files.md) | replay did not keep their order |
 | [The batch host](bugs/batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
+| [`running` without a quorum](bugs/status-running-without-quorum.md) | `status` said so of a job that stood still, and of its dead ranks |
 | [Lent nodes that were never drained](bugs/join-drains-none-for-one-absent.md) | one that had not started made `regrow join` drain none |
 | [What a drain said could be lost](bugs/drain-overstates-can-lose.md) | it did not allow for a rank that cannot be restored |
 | [What `doctor` passed](bugs/doctor-passes-what-run-refuses.md) | a store in use or in the job directory, and a missing interpreter; a refused `run` left its directory |

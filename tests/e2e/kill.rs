@@ -61,6 +61,18 @@ fn a_job_can_lose_no_machine_while_a_rank_cannot_be_restored() {
     job.finish();
 }
 
+#[test]
+fn status_calls_neither_the_job_nor_a_dead_rank_running_once_the_quorum_is_lost() {
+    let mut job = Job::run("-n 1 --machines 5", &Program::new("orphans.c", "0"));
+    job.wait_until("redundancy", |status| status.can_lose == 2);
+    job.kill_machines(&["m0", "m1", "m2"]);
+    job.wait_until("it to admit that", |status| status.state == "recovering");
+    job.wait("the table to admit it", |job| {
+        let said = job.regrow("status job");
+        (said.contains(" unknown ") && !said.contains("running")).then_some(())
+    });
+}
+
 fn rooted_job_with_a_spare() -> Job {
     let program = Program::new("orphans.c", "0").through("pipe.sh");
     let mut job = Job::run("-n 5 --machines 5 --spares 1 --checkpoint-every 200ms", &program);

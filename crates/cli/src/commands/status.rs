@@ -11,7 +11,7 @@ use regrow_job::{Costs, Delays, Description, JobDir, Lateness, Pauses};
 use regrow_protocol::roster::{Archived, Doubt, End, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, Rank};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 #[derive(Serialize)]
@@ -290,11 +290,14 @@ impl Status<'_> {
             let ranks = spans(ranks_on.remove(name).unwrap_or_default());
             [name.to_owned(), rack.to_owned(), state.to_owned(), address.to_string(), pid(machine.pid), ranks]
         });
+        let silent =
+            BTreeSet::from_iter(self.machines.iter().filter(|it| it.state == "suspect").map(|it| it.name));
         let ranks = self.ranks.iter().map(|rank| {
             let state = match rank.exit {
                 _ if rank.stopped.is_some() => "stopped".to_owned(),
                 Some(code) => format!("exited {code}"),
                 None if self.end.is_some() => "ended".to_owned(),
+                None if silent.contains(rank.machine) => "unknown".to_owned(),
                 None if rank.recovering => "replaying".to_owned(),
                 None => "running".to_owned(),
             };

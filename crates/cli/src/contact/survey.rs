@@ -133,6 +133,13 @@ impl Survey {
             Some(_) if survey.view.roster.end.is_some() => survey.view.state,
             Some(end) if end.halted => JobState::Halted,
             Some(_) => JobState::Finished,
+            // Without a quorum nobody can note that ranks are gone.
+            None if survey.view.state == JobState::Running
+                && !survey.view.has_quorum
+                && !survey.answered.is_empty() =>
+            {
+                JobState::Recovering
+            }
             None if !survey.answered.is_empty() => survey.view.state,
             None if !had_started => JobState::Starting,
             None if all_refuse => JobState::Halted,
