@@ -66,7 +66,7 @@ fn status_calls_neither_the_job_nor_a_dead_rank_running_once_the_quorum_is_lost(
     let mut job = Job::run("-n 1 --machines 5", &Program::new("orphans.c", "0"));
     job.wait_until("redundancy", |status| status.can_lose == 2);
     job.kill_machines(&["m0", "m1", "m2"]);
-    job.wait_until("it to admit that", |status| status.state == "recovering");
+    job.wait_to_see("it to admit that", |status| status.state == "recovering");
     job.wait("the table to admit it", |job| {
         let said = job.regrow("status job");
         (said.contains(" unknown ") && !said.contains("running")).then_some(())
