@@ -96,7 +96,7 @@ impl Input {
     }
 
     /// Whether every piece has been learnt.
-    pub(crate) fn is_known(&self, job: &Path) -> bool {
+    pub fn is_known(&self, job: &Path) -> bool {
         self.pieces(0).all(|piece| self.stored(job, piece).is_some())
     }
 

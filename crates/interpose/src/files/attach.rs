@@ -70,8 +70,7 @@ impl Session<'_> {
                 file.captured_offset = offset.filter(|&offset| !file.is_known_at(offset));
             }
             if file.found.kind != Kind::Generated {
-                let at = &mut file.found.at;
-                let last = std::mem::replace(&mut at.path, path_of(fd));
+                let (last, at) = (file.note_path(path_of(fd)), &mut file.found.at);
                 // Every rank has a working directory, and one that uses no files must not wait for its server.
                 if fd == AT_FDCWD && at.path == last && file.captured_version.is_some() {
                     continue;
@@ -97,6 +96,7 @@ impl Session<'_> {
                         was_lost && (remains.is_some() || self.find_copy_of_input(&found).is_none());
                     let file = &mut self.outside.files.table[fd];
                     (file.is_lost, file.remains, file.is_final) = (is_lost, remains, is_final);
+                    self.prefer_copy_to_hidden_name(fd);
                 }
             }
         }
@@ -273,8 +273,9 @@ impl Session<'_> {
             file.found.version = version(opened.as_fd()).unwrap_or(file.found.version);
         }
         if file.found.kind != Kind::Generated {
+            file.note_path(path_of(opened.as_raw_fd()));
             let at = &mut file.found.at;
-            (at.id, at.path) = (FileId::of(opened.as_fd()).unwrap_or(at.id), path_of(opened.as_raw_fd()));
+            at.id = FileId::of(opened.as_fd()).unwrap_or(at.id);
             at.host = at.host.map(|_| own_disk::this_host());
         }
         file.inode = examine(opened.as_fd(), b"").as_ref().map_or((0, 0), inode_of);

@@ -11,9 +11,11 @@ use crate::Session;
 use crate::syscall::borrow;
 use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
 use regrow_shm::{Board, clock, fd};
+use regrow_undo::identity::is_hidden;
 use regrow_undo::inputs::{Input, SMALL};
 use regrow_undo::own_disks::Lists;
 use rustix::fs::{CWD, OFlags};
+use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -105,7 +107,12 @@ impl Session<'_> {
                 files.inputs.learnt.insert(input);
             }
         }
-        found.input = (now.version.0 > 0).then_some(input);
+        // NFS 4 may still show a deleted file once, with a new time of change, and then nothing can be learnt of that.
+        let is_gone = || rustix::fs::fstat(file).map_or_else(|it| it == Errno::STALE, |it| it.st_nlink == 0);
+        let is_touched = found.input.is_some_and(|it| it.version == now.version && it.changed != now.changed);
+        if !(is_touched && found.at.host.is_none() && !input.is_known(&job()) && is_gone()) {
+            found.input = (now.version.0 > 0).then_some(input);
+        }
     }
 
     pub(super) fn holds_input(&mut self, file: BorrowedFd, input: &Input) -> bool {
@@ -157,6 +164,18 @@ impl Session<'_> {
         let found = self.outside.files.table[fd].found.clone();
         if self.find_copy_of_input(&found).is_some() && self.reattach(fd, THOROUGH).is_ok() {
             self.retake_locks();
+        }
+    }
+
+    /// In a capture. An input that was replaced from this very machine is then as if another had replaced it.
+    pub(super) fn prefer_copy_to_hidden_name(&mut self, fd: RawFd) {
+        let file = &self.outside.files.table[fd];
+        let Some(path) = file.former_path.clone().filter(|_| is_hidden(&file.found.at.path)) else { return };
+        let mut found = file.found.clone();
+        found.at.path = path;
+        if self.find_copy_of_input(&found).is_some() {
+            let file = &mut self.outside.files.table[fd];
+            (file.found.at, file.captured_version, file.is_lost) = (found.at, None, file.remains.is_some());
         }
     }
 

@@ -9,6 +9,7 @@ use super::locks::Held;
 use super::scratch::Attributes;
 use super::write::Written;
 use devices::{Device, Devices};
+use regrow_undo::identity::is_hidden;
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -113,6 +114,8 @@ pub struct File {
     pub attributes: Option<Attributes>,
     /// At the latest capture, if it was then still at its path.
     pub captured_version: Option<Version>,
+    /// Its last path before a file server's client gave it a hidden name, which goes with this process.
+    pub former_path: Option<Vec<u8>>,
     /// The latest capture did not find it under any name.
     pub is_lost: bool,
     /// What it held then, if a copy can stand in for it (`deleted`).
@@ -138,6 +141,7 @@ impl File {
             written: None,
             attributes: None,
             captured_version: None,
+            former_path: None,
             is_lost: false,
             remains: None,
             is_final: false,
@@ -145,6 +149,15 @@ impl File {
             captured_offset: None,
             listing: None,
         }
+    }
+
+    /// It has been seen at `path`. Returns where it was seen before.
+    pub fn note_path(&mut self, path: Vec<u8>) -> Vec<u8> {
+        let last = std::mem::replace(&mut self.found.at.path, path);
+        if !is_hidden(&last) {
+            self.former_path = Some(last.clone());
+        }
+        last
     }
 
     /// Whether every replay believes this of the offset, whichever checkpoint it starts from.
