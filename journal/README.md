@@ -568,6 +568,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A killed resume lost others' lines of a common log](bugs/killed-resume-loses-lines-of-a-common-log.md) | it cut the log before it wrote them again |
 | [A resume took back the user's `chmod`](bugs/resume-takes-back-the-users-chmod.md) | it set every attribute, whoever had changed it |
 | [A deleted scratch file could show no link on NFS](bugs/scratch-file-shows-no-link-on-nfs.md) | only if it cannot be made again there |
+| [An input that was staged again from the rank's own machine was lost](bugs/input-restaged-on-the-ranks-machine.md) | a capture noted NFS's hidden name |
+| [On NFS 4, a checkpoint forgot what a replaced input had held](bugs/input-restaged-from-another-machine-on-nfs-4.md) | the file went stale as it was read anew |
+| [A shell with its script's name could not list carried files](bugs/wrapper-cannot-list-carried-files.md) | shells are known by their names |
+| [A wrapper took a replaced input for an empty one](bugs/wrapper-loses-a-restaged-input.md) | it was given `ESTALE`, which now leaves a doubt |
 | [Deleted files came back in another order](bugs/deleted-files-come-back-in-another-order.md) | no call puts a name at a chosen place |
 | [An open input that had been replaced halted every later recovery](bugs/replaced-input-halts-a-recovery.md) | only a resume used its copy |
 | [A calendar that was ahead could excuse an outsider's change](bugs/calendar-ahead-excuses-a-change.md) | no skew was allowed |

@@ -111,6 +111,14 @@ fn known_issue_a_rank_can_list_the_files_that_have_followed_it() {
     assert_says(SPARE, PLAIN, steps, "lose b; finish", &["exit 0"]);
 }
 
+/// A shell sorts them, but one that has its script's name is not known for a shell.
+#[test]
+#[should_panic(expected = "it looks for /mnt, which the job has left")]
+fn known_issue_a_wrapper_can_list_the_files_that_have_followed_its_rank() {
+    let wrapper = r#""$@"; [ $REGROW_RANK != 2 ] || echo /mnt/*"#;
+    assert_says(SPARE, wrapper, "2:write:/mnt/b 2:write:/mnt/a *:wait:go", "lose b; finish", &["exit 0"]);
+}
+
 #[test]
 fn a_file_is_not_put_in_the_place_of_one_that_the_spare_had_before() {
     let (steps, commands) = ("2:append:/mnt/f *:wait:go", "lose b; finish; echo d: $(ssh d cat /mnt/f).");

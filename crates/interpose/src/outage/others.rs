@@ -10,7 +10,7 @@ use crate::files::nfs;
 use crate::files::pinned::start_of_last;
 use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, second_place, show};
 use crate::route::place_of;
-use crate::syscall::{Returned, Syscall, borrow};
+use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::undoing::others;
 use crate::{script, threads};
 use libc::*;
@@ -198,7 +198,9 @@ impl FileCall {
                 _ => true,
             })
         };
-        let Some(errno) = outage(result).filter(|_| self.is_served()) else { return result };
+        let Some(errno) = outage(result).filter(|_| self.is_served()) else {
+            return self.doubt_if_unread(result);
+        };
         match self.remedy {
             Remedy::Ignore => result = 0,
             Remedy::Halt => script::halt_by(&self.board(), &self.why_in_doubt(errno)),
@@ -210,6 +212,19 @@ impl FileCall {
                 result = answer.unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)
             }),
+        }
+        result
+    }
+
+    /// No wait brings back a file that the server has deleted, and a shell takes that error for the file's end.
+    fn doubt_if_unread(&self, result: Returned) -> Returned {
+        let is_read =
+            matches!(self.call.number, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2);
+        if is_read && result == failure(ESTALE) && !self.is_own() && !self.board().is_dismissed() {
+            crate::doubt::note(&format!(
+                "has a script or a command that could not read {}, which another machine has deleted or replaced",
+                show(&self.path())
+            ));
         }
         result
     }
