@@ -83,6 +83,35 @@ fn a_filter_is_restored_twice_from_the_first_checkpoint() {
     assert_is_right(&job.stop(), FILTERS[1]);
 }
 
+fn wait_for_more_output(job: &mut Job) -> &mut Job {
+    let len = job.stdout().len();
+    job.wait("more output", |job| (job.stdout().len() > len).then_some(()));
+    job
+}
+
+/// A restored `tee` waits for a lease before it passes a line on, so its lines are late.
+#[test]
+fn a_filter_that_writes_a_file_and_prints_is_restored_again_and_again() {
+    let script = r#""$@" | tee log | cat -n"#;
+    let mut job = behind(script, OFTEN);
+    for _ in 0..3 {
+        wait_for_more_output(after_checkpoints(&mut job)).kill_rank(0).wait_for_recovery();
+    }
+    assert_is_right(&job.stop(), script);
+}
+
+/// The two share one stream, whose order is not recorded.
+#[test]
+#[should_panic(expected = "what it printed differs")]
+fn known_issue_a_rank_survives_a_failure_after_a_monitor_has_printed_among_its_lines() {
+    let monitor = "(until [ -e stop ] || [ ! -e job ]; do sleep 0.05; echo tick $((++n)); done)";
+    let mut job = behind(&format!(r#"{monitor} & "$@"; wait"#), "--checkpoint-every 1h");
+    job.wait_for_line("line 1");
+    let ticks = job.stdout().matches("tick").count();
+    job.wait_for_line(&format!("tick {}", ticks + 20)).kill_rank(0);
+    job.stop_or_report();
+}
+
 #[test]
 fn a_resume_brings_back_filters_and_processes_in_the_background() {
     for script in [FILTERS[1], FILTERS[4], r#""$@" | cat -n >>log"#, WATCHERS[0]] {

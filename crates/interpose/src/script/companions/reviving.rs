@@ -53,6 +53,8 @@ impl Session<'_> {
                  have seen their later files",
             );
         }
+        // They print when they will, and the new board does not say that there is a script.
+        crate::unplaced_output::note();
         self.list_members(&kept.members);
         fence::begin_epoch_of_companions(epoch);
         board().set_opened_epoch(epoch);
