@@ -1,12 +1,6 @@
 /* Ranks 1 and 2 exchange a word. Rank 2 then waits, unrecorded, for a file called `gate`, and tells rank 0.
  * Once there is one called `ask`, rank 0 asks rank 1, which needs nothing more from rank 2 to answer. */
-#include "testing.h"
-
-static int is_open(void) {
-    long result = SYS_access;
-    __asm__ volatile(UNSEEN : "+a"(result) : "D"("gate"), "S"(F_OK) : "rcx", "r11", "memory");
-    return result == 0;
-}
+#include "gate.h"
 
 static void exchange(int other) {
     MPI_Sendrecv_replace(&(int){0}, 1, MPI_INT, other, 0, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

@@ -1,12 +1,6 @@
 /* Two ranks talk until there is a file called `enough`, and rank 0 then makes one called `waiting`. Rank 1 waits, unrecorded,
  * for one called `gate`, prints why the job must end, and tells rank 0, which aborts. */
-#include "testing.h"
-
-static int is_open(void) {
-    long result = SYS_access;
-    __asm__ volatile(UNSEEN : "+a"(result) : "D"("gate"), "S"(F_OK) : "rcx", "r11", "memory");
-    return result == 0;
-}
+#include "gate.h"
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
