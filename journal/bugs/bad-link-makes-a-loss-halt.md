@@ -12,6 +12,15 @@ After k-1 losses every remaining share is needed. The [detour](healthy-machine-i
 
 A recovery whose fetch has failed over a link that is being gone round, and which cannot do without that holder, is tried on another machine (`protocol/src/machine/recovery/fetching.rs`). It has started no process, so nothing is undone.
 
-## Test
+An independent test of that fix dropped only large packets, or only new connections. Messages passed, nothing went round the link, and the job halted as before.
+So where a recovery would halt, and the holders whose connections have failed would make up what it lacks, it is tried on another machine too. That takes the whole wait,
+since a slow holder looks the same, and a move must not use up the three machines that are tried while the job could still have waited.
 
-`faults::shares::a_rank_leaves_a_spare_that_has_a_bad_link_to_a_share_which_it_needs`.
+## Cost
+
+A holder that no machine can reach, as when its disk hangs, delays the halt by up to two more waits.
+
+## Tests
+
+`faults::shares::a_rank_leaves_a_spare_that_has_a_bad_link_to_a_share_which_it_needs`, `record/half-bad-link-makes-a-survivable-loss-halt`,
+and `a_checkpoint_behind_a_connection_that_fails_for_the_whole_wait_is_tried_from_another_machine`.

@@ -41,6 +41,10 @@ The job halts in each of these cases too, but a wrong message or file may come f
 - The replay fills its log with no more than a predecessor's held. A faithful one with a smaller log looks the same. After 2 s its partners get their leases, since it may need their checkpoints.
 - Its log stays full for `--wait-for-machines`, and it owes no survivor a message. The last bound may not have been saved, so it is then let go too.
 
+The last three have one form. A faithful replay and a diverged one have written the same bytes so far, and both owe a message. Neither can go on unless new bytes leave, and only going on would tell them apart.
+A rule that holds those bytes halts or hangs the faithful job, which must survive. One that lets them go is wrong only in a job that halts anyway.
+The one way out is not to keep the bytes: replay once with only their digests, and again in earnest if that has matched. It needs an incarnation that nobody may hear, and doubles the replay. It was not built, and would not help where the bytes are needed for an answer.
+
 ## Test
 
 `divergence::`, and `new_bytes_are_withheld_until_replay_has_repeated_every_stream`. The simulator's checker `compared` also judges programs that diverge, and catches the deliberate bug `WithholdNothing`.

@@ -195,7 +195,7 @@ enum Failure {
     NoThread(io::Error),
     #[error("{0}")]
     Reported(String),
-    #[error(transparent)]
+    #[error("{start}: {0}", start = regrow_protocol::machine::CONNECTION_FAILED)]
     Wire(#[from] regrow_transport::Error),
 }
 

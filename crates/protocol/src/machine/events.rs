@@ -81,3 +81,6 @@ pub struct RankStatus {
     pub deliveries: u64,
     pub receipts_saved: u64,
 }
+
+/// Begins the reason of a failed transfer if the network may be to blame, so that another machine might succeed.
+pub const CONNECTION_FAILED: &str = "the connection failed";

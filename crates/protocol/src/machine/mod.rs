@@ -39,7 +39,7 @@ mod window;
 mod world;
 
 pub use archiving::Task;
-pub use events::{RankEvent, RankStatus, VaultEvent};
+pub use events::{CONNECTION_FAILED, RankEvent, RankStatus, VaultEvent};
 pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
 pub use standstill::{HAS_WAITED, STANDSTILL};

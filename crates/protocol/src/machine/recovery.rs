@@ -189,7 +189,12 @@ impl Recovery {
                 let failures =
                     self.failed.iter().map(|(&from, (_, why))| format!("{}: {why}", cx.roster.name(from)));
                 let failures = failures.collect::<Vec<_>>().join("; ");
-                Progress::Hopeless(format!("no copy of its {what} can be read ({failures})"))
+                let reason = format!("no copy of its {what} can be read ({failures})");
+                if self.lacks_only_connections(cx) {
+                    Progress::Unfit(reason)
+                } else {
+                    Progress::Hopeless(reason)
+                }
             }
             _ => Progress::Working,
         }

@@ -1,7 +1,7 @@
 //! Rank 0 is restarted here. Its predecessors wrote to B, C and D, of which any two acknowledged.
 
 use crate::lone::*;
-use regrow_protocol::machine::{Manifest, Peer, Task, VaultEvent};
+use regrow_protocol::machine::{CONNECTION_FAILED, Manifest, Peer, Task, VaultEvent};
 use regrow_protocol::message::{Message, ReceiptLog};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
@@ -117,6 +117,19 @@ fn a_checkpoint_that_cannot_be_fetched_halts_the_job_only_after_the_whole_wait()
     let began = lone.now;
     while !halts(&[fail_fetch(&mut lone, id, B), lone.wait(SECOND)].concat()) {
         assert!(lone.now < began + 2 * WAIT_FOR_MACHINES, "it never gives up");
+    }
+    assert!(lone.now > began + WAIT_FOR_MACHINES);
+}
+
+#[test]
+fn a_checkpoint_behind_a_connection_that_fails_for_the_whole_wait_is_tried_from_another_machine() {
+    let id = checkpoint(1, 5);
+    let mut lone = fetching(id);
+    let (began, mut acts) = (lone.now, Vec::new());
+    while !acts.iter().any(|act| matches!(act, Act::Propose(Proposal::Unfit { .. }))) {
+        let failure = VaultEvent::FetchFailed { id, from: B, reason: CONNECTION_FAILED.into() };
+        acts = [lone.vault(failure), lone.wait(SECOND)].concat();
+        assert!(!halts(&acts) && lone.now < began + 2 * WAIT_FOR_MACHINES, "it is not moved");
     }
     assert!(lone.now > began + WAIT_FOR_MACHINES);
 }

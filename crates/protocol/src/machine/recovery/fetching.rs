@@ -1,7 +1,7 @@
 //! Chooses the checkpoint that a restarted rank begins from, and the vaults that it is read from.
 
 use super::{Answer, PASSED_OVER, RETRY, Recovery};
-use crate::machine::{Context, Manifest, Task, World};
+use crate::machine::{CONNECTION_FAILED, Context, Manifest, Task, World};
 use crate::{CheckpointId, Holder, MachineId, Share, Time, redundancy};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -86,6 +86,14 @@ impl Recovery {
         let (_, holders) = self.choose_checkpoint(Duration::ZERO, cx)??;
         let (cut_off, rest): (Vec<_>, Vec<_>) = holders.into_iter().partition(|it| is_cut_off(&it.machine));
         cut_off.first().filter(|_| !are_enough(&rest)).map(|it| it.machine)
+    }
+
+    /// Whether the checkpoint could be read, but for connections that have failed. Messages may still pass on such a link.
+    pub(super) fn lacks_only_connections(&self, cx: &Context<impl World>) -> bool {
+        let Some(Some((_, holders))) = self.choose_checkpoint(Duration::ZERO, cx) else { return false };
+        let failure = |holder: &Holder| self.failed.get(&holder.machine).map(|(_, why)| why);
+        let may_deliver = |it: &&Holder| failure(it).is_none_or(|why| why.starts_with(CONNECTION_FAILED));
+        self.checkpoint.is_none() && are_enough(holders.iter().filter(may_deliver))
     }
 
     fn expects_answers(&self, cx: &Context<impl World>) -> bool {
