@@ -600,6 +600,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume after a drain left the spare idle](bugs/resume-after-a-drain-leaves-the-spare-idle.md) | only a machine that had joined took the place |
 | [A pause made a healthy store count as full](bugs/pause-makes-a-store-count-as-full.md) | a write was timed by the clock |
 | [A slow link passed for a deadlock](bugs/slow-link-passes-for-a-deadlock.md) | messages on their way were not counted |
+| [A machine that lost large packets halted the job](bugs/wrong-mtu-halts-the-job.md) | handshakes are short |
 | [A bad link made a survivable loss halt the job](bugs/bad-link-makes-a-loss-halt.md) | checkpoints take no detour |
 | [Replay filled a buffer before the send that asks for its message](bugs/replay-fills-a-buffer-too-early.md) | survivors send far ahead |
 | [A drain stood still behind a replay](bugs/drain-waits-behind-a-replay.md) | a rank was held for its move before it had been compared |

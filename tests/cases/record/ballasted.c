@@ -1,4 +1,4 @@
-/* Ranks with 20 MiB that do not compress pass checked numbers to all others, for 30 s. */
+/* Ranks with 20 MiB that do not compress pass checked numbers to all others, for as many seconds as the argument says. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,7 +18,7 @@ int main(int argc, char **argv) {
     for (int from = 0; from < size; from++)
       if (in[from] != (step * size + from) * size + me) MPI_Abort(MPI_COMM_WORLD, 42);
     usleep(50000);
-    stop = !me && MPI_Wtime() > began + 30;
+    stop = !me && MPI_Wtime() > began + atoi(argv[1]);
     MPI_Bcast(&stop, 1, MPI_INT, 0, MPI_COMM_WORLD);
   }
   MPI_Finalize();

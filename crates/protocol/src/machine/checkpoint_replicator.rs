@@ -172,6 +172,11 @@ impl CheckpointReplicator {
         })
     }
 
+    /// Whether this incarnation has made one durable that its predecessors had not.
+    pub fn has_got_further(&self) -> bool {
+        self.count() > self.inherited
+    }
+
     /// Why checkpoints have been failing for longer than `patience`, if they have.
     pub fn hopeless(&self, now: Time, patience: Duration) -> Option<&str> {
         let now = self.idle_since.unwrap_or(now);

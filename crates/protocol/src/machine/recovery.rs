@@ -189,12 +189,10 @@ impl Recovery {
                 let failures =
                     self.failed.iter().map(|(&from, (_, why))| format!("{}: {why}", cx.roster.name(from)));
                 let failures = failures.collect::<Vec<_>>().join("; ");
-                let reason = format!("no copy of its {what} can be read ({failures})");
                 if self.lacks_only_connections(cx) {
-                    Progress::Unfit(reason)
-                } else {
-                    Progress::Hopeless(reason)
+                    return Progress::Unfit(format!("it cannot fetch its checkpoint ({failures})"));
                 }
+                Progress::Hopeless(format!("no copy of its {what} can be read ({failures})"))
             }
             _ => Progress::Working,
         }

@@ -74,6 +74,40 @@ fn a_checkpoint_that_no_disk_takes_halts_the_job_with_the_reason() {
     assert_eq!(reason, "its checkpoint cannot be stored on 2 machines (n2: no space left)");
 }
 
+/// Whether the rank is moved, or else halts the job, once every connection for this checkpoint has failed for long enough.
+fn is_moved_for_connections(mut lone: Lone, id: CheckpointId) -> bool {
+    let began = lone.now;
+    loop {
+        let reason = regrow_protocol::machine::CONNECTION_FAILED.into();
+        lone.vault(VaultEvent::DepositFailed { copy: id.into(), to: B, reason });
+        for act in lone.wait(SECOND) {
+            if let Act::Propose(end @ (Proposal::Unfit { .. } | Proposal::Halt { .. })) = act {
+                assert!(lone.now >= began + 2 * WAIT_FOR_MACHINES, "it gave up early");
+                return matches!(end, Proposal::Unfit { .. });
+            }
+        }
+        assert!(lone.now < began + 3 * WAIT_FOR_MACHINES, "it tries for ever");
+    }
+}
+
+#[test]
+fn a_rank_whose_checkpoint_no_connection_carries_is_tried_on_another_machine() {
+    assert!(is_moved_for_connections(captured(2, &[ME, B]), checkpoint(0, 1)));
+}
+
+/// A known issue. It cannot tell this from stores that hang, for which ranks must not move for ever.
+#[test]
+#[should_panic(expected = "it halts the job")]
+fn known_issue_a_successor_whose_checkpoint_no_connection_carries_is_tried_on_another_machine() {
+    let mut lone = crate::diverging::restored(&[], &[]);
+    for logger in [ME, B, C] {
+        let writer = Writer { incarnation_id: incarnation_id(1), set: 2 };
+        lone.hear(logger, Message::Holding { recount: 0, writer, copies: Vec::new() }, &[]);
+    }
+    save(&mut lone);
+    assert!(is_moved_for_connections(lone, checkpoint(1, 1)), "it halts the job");
+}
+
 #[test]
 fn holders_take_turns_to_forward_so_that_a_stuck_one_cannot_keep_redundancy_from_coming_back() {
     let mut lone = captured(3, &[ME, B, C]);

@@ -12,7 +12,7 @@ use regrow_protocol::roster::Proposal;
 use regrow_protocol::{IncarnationId, Mark, ORIGIN};
 
 /// From a checkpoint with these tails, and with these receipts to replay.
-fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
+pub fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
     restored_after(None, tails, script)
 }
 

@@ -4,9 +4,10 @@ use super::heavy_tails::{WaitForRound, has_new_sets, is_heavy};
 use super::{HostedRank, Stage};
 use crate::machine::checkpoint_replicator::DurableCheckpoint;
 use crate::machine::rounds::Opening;
-use crate::machine::{Context, Limits, Manifest, World};
+use crate::machine::{CONNECTION_FAILED, Context, Limits, Manifest, World};
 use crate::message::{Pressure, Writer};
 use crate::rank::Capture;
+use crate::roster::Proposal;
 use crate::{CopyId, MachineId, ORIGIN, Time};
 use std::time::Duration;
 
@@ -133,6 +134,21 @@ impl HostedRank {
             self.need_checkpoint(Pressure::Filling, cx);
         }
         if let Some(reason) = self.checkpoint_replicator.hopeless(cx.now, 2 * cx.config.wait_for_machines) {
+            self.give_up_storing(reason.to_owned(), cx);
+        }
+    }
+
+    /// This machine's network may be to blame, as when it loses only large packets, so the rank is first tried on another.
+    /// A successor that stores nothing either halts the job.
+    fn give_up_storing(&mut self, reason: String, cx: &mut Context<impl World>) {
+        let is_first_try = self.incarnation_id.incarnation == cx.roster.first_incarnation()
+            || self.checkpoint_replicator.has_got_further();
+        if is_first_try && self.stage == Stage::Running && reason.contains(CONNECTION_FAILED) {
+            self.stage = Stage::Halted;
+            self.review_lanes(cx);
+            let reason = format!("it cannot send its checkpoint to other machines ({reason})");
+            cx.world.propose(Proposal::Unfit { incarnation_id: self.incarnation_id, reason });
+        } else {
             self.halt(
                 format!("its checkpoint cannot be stored on {} machines ({reason})", cx.config.replicas),
                 cx,
