@@ -21,13 +21,14 @@ A review of the 512 commits before release 0.2.0, made by reading, listed judges
 Two scenarios had decayed as the runtime changed. `bad-link` ended while its link was still being gone round, and now waits until one end is replaced.
 `observers-drain-and-stop` ran out of machines, since a resume leaves out a drained one. That one now joins again, so each round has as many machines as before.
 
-At d8c4e714, `--seed 91502` gave these, on five cores of a computer whose load was about 180:
+These passes had five cores of a computer whose load was 70 to 200:
 
-| Runs | Right | Open bugs | Other |
-|--:|--:|--:|--:|
-| 133 | 125 | 8 | 0 |
+| Commit | Seed | Runs | Right | Open bugs | Of those, undone messages | Other |
+|---|--:|--:|--:|--:|--:|--:|
+| d8c4e714 | 91502 | 133 | 125 | 8 | 5 | 0 |
+| 354eb40f | 93100 | 134 | 127 | 7 | 4 | 0 |
 
-Five of the eight had undone messages. Two more runs failed for mistakes in `observers-drain-and-stop` and `shares-harmed-in-a-move` as those were being written, and are not counted.
+`bystanders-of-a-silent-rank` is listed, but was right in both. Beside the first, two more runs failed for mistakes in `observers-drain-and-stop` and `shares-harmed-in-a-move` as those were being written, and are not counted.
 `hung-stores` was right, with its limit unchanged. It had once missed that limit with this seed while its ranks went on, on a busy computer.
 
 ## The older audit and the random faults
