@@ -30,6 +30,13 @@ Times of files and directories were replayed already. Signals are now held while
 
 Two other ways were weighed. To halt at any reading would halt every second run of bash or Python. To stamp each entry, and show the next one's time, needs no record of readings, but two readings around a `sleep` would be equal.
 
+## A regression
+
+An independent test of that fix ran four `awk`s at once, whose second run halted. All had one key for their readings. One took another's, whose own was not due until after its change, so both waited. Pipelines of bash had always halted in that way, now and then.
+
+Each look now has the *descent* of its process (`files/trail/descent.rs`), and is kept for the one that has the same. If that has not come after 4 s with no progress, as when a pool shares out its tasks otherwise, any process may take any look from then on, as before.
+This only chooses among looks that are due, so the argument above stands. The test is `processes_of_one_name_do_not_take_each_others_looks_in_a_second_run`.
+
 ## Cost
 
 A command's reading of the date takes about ten more system calls, until its trail has 32 MiB, and two after that. Each library outside the system's directories is looked at once more as a command starts. This was not measured.
@@ -41,4 +48,4 @@ A second run that had recovered halts if it runs `ps` or a traced `date` before 
 
 ## Test
 
-In `cut_short`: `a_second_run_is_shown_the_date_as_the_first_read_it` and the eight tests after it. The second case of `a_second_run_that_asks_for_other_changes_or_for_fewer_halts_the_job_and_makes_none` told the runs apart through `/proc`, which now halts earlier. It uses a cache of Python's instead.
+In `cut_short`: `a_second_run_is_shown_the_date_as_the_first_read_it` and the tests after it. The second case of `a_second_run_that_asks_for_other_changes_or_for_fewer_halts_the_job_and_makes_none` told the runs apart through `/proc`, which now halts earlier. It uses a cache of Python's instead.

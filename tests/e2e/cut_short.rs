@@ -132,6 +132,16 @@ fn a_second_run_is_shown_the_name_that_its_directory_had() {
     }
 }
 
+/// Each `awk` reads the date as it starts, and each child of bash looks at the same files.
+#[test]
+fn processes_of_one_name_do_not_take_each_others_looks_in_a_second_run() {
+    let awks = r#"for j in 1 2 3 4 5; do for i in 1 2 3 4; do awk "BEGIN { print 1 >\"n$j.$i\" }" & done; wait; done"#;
+    let pipelines = "bash -c 'for i in $(seq 20); do grep i input | wc -l >n$i; done'";
+    for command in [awks, pipelines] {
+        assert_goes_on(&format!("{command}; WAIT; cat n* | wc -l"), "20\n");
+    }
+}
+
 fn assert_halts_for(look: &str) {
     let mut job = running(&format!("x=$({look}); echo more >>input; WAIT; echo $x"), "nothing");
     kill(&mut job);

@@ -9,6 +9,7 @@
 //! What no trail can hold, such as a signal or a lock, raises [`Fence::Command`] instead. The fence falls once the status of
 //! every child is saved, and none has left a process behind.
 
+mod descent;
 mod following;
 mod present;
 mod step;

@@ -2,10 +2,10 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use super::present;
 use super::step::{Answer, Kind, Stamp, Step, glance, source, stamp};
 use super::tape::{Deed, Former, NAP, Tape, Word};
-use crate::children::without_signals;
+use super::{descent, present};
+use crate::children::{starts_thread, without_signals};
 use crate::files::location::{Location, refresh};
 use crate::files::{bytes_written_by, change, path_of, reopen, sleep};
 use crate::route::{make, place_of, takes_descriptor};
@@ -22,6 +22,8 @@ use std::time::Duration;
 /// How long a change waits for other processes to take the looks that came before it, and how long any call waits to be due.
 /// Neither can lead to more than a halt.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(10));
+/// How long a look that is due is kept for the process that had made it. A change must wait for longer.
+const RESERVED_FOR: Duration = Duration::from_secs(4);
 /// Each change costs two syncs on a file server. So a trail is given up after this many that write fewer bytes than that.
 const MOST_SMALL: (u64, u64) = (2000, 32 << 10);
 /// The bytes of removed files that one trail may keep.
@@ -54,9 +56,16 @@ pub fn is_repeating() -> bool {
 /// Comes first for each call. The result is the call's, if it has been dealt with.
 #[inline(never)]
 pub fn follow(call: Syscall) -> Option<Returned> {
+    let is_start = matches!(call.number, SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork);
+    if is_start && is_child() && !starts_thread(call) {
+        descent::note_child();
+    }
     let uses_file = || place_of(call).is_some() || takes_descriptor(call) || call.number == SYS_execve;
     (is_child() && (uses_file() || present::asks_the_time_or_after_others(call, |_| false))).then_some(())?;
     in_trail(|tape, family| {
+        if call.number == SYS_execve {
+            tape.hand_on_descent(descent::own());
+        }
         let step = match call.number {
             SYS_clock_gettime => (call.execute() == 0).then(|| Step::reading(call))?,
             _ if let Some(step) = Step::of(call, || tape.get(Word::Device)) => step,
@@ -83,6 +92,7 @@ pub fn follow_reading(clock: c_int, now: Duration) -> Duration {
 /// Call as a program starts. The loader has opened its libraries unseen, so each counts as a program that is run.
 pub fn follow_libraries() {
     in_trail(|tape, family| {
+        descent::set(tape.handed_descent());
         crate::patch::find_object(|path, _, _| {
             let name = [path, b"\0"].concat();
             let call = Syscall { number: SYS_execve, args: [name.as_ptr() as usize, 0, 0, 0, 0, 0] };
@@ -148,7 +158,13 @@ fn repeat(tape: &Tape, step: &Step) -> Option<Returned> {
                 since = clock();
             }
             let waited = clock() - since;
-            let Some((at, former, is_early)) = tape.find(step.key) else {
+            if step.kind != Kind::Change && waited > RESERVED_FOR && tape.find(step.key, None).is_some() {
+                tape.set(Word::IsMixed, 1);
+            }
+            let is_anyones = step.kind == Kind::Change || tape.get(Word::IsMixed) != 0;
+            let anyones = || is_anyones.then(|| tape.find(step.key, None))?;
+            let Some((at, former, is_early)) = tape.find(step.key, Some(descent::own())).or_else(anyones)
+            else {
                 return (waited > PATIENCE.1 && tape.is_behind()).then(|| super::halt_for_difference(tape.0));
             };
             (step.kind != Kind::Change || !is_early || waited > PATIENCE.0).then_some(())?;

@@ -49,6 +49,8 @@ pub struct Answer {
     pub digest: Option<Key>,
     pub opened: Option<Location>,
     pub is_use: bool,
+    /// That of the process which got it.
+    pub descent: Key,
 }
 
 /// A file's length, and when it was last changed.
@@ -323,6 +325,7 @@ impl Step {
     pub fn observe(&self, result: Returned) -> Option<Answer> {
         let (call, mut answer) =
             (self.call, Answer { result, is_use: self.kind == Kind::Use, ..Answer::default() });
+        answer.descent = super::descent::own();
         match call.number {
             _ if self.kind == Kind::Use => answer.digest = used(&call).map(|(fd, path)| version(fd, path)),
             _ if result < 0 => {}

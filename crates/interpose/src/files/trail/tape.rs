@@ -4,7 +4,7 @@
 //! claims/trail-7/2.1f3a          rank 7, incarnation 2, trail 1f3a: looks, `Begun`, `Ended`, looks, `Begun`, ...
 //! claims/trail-7/2.kept-4711     a file that was read and then removed, by its inode
 //!
-//! behind the board    | a `Word` each | `OPENED` | a predecessor's calls, each after its `Head` | this run's looks |
+//! behind the board    | a `Word` each | `OPENED` | `DESCENTS` | a predecessor's calls, each after its `Head` | this run's looks |
 //! ```
 
 use super::step::{Answer, Stamp};
@@ -26,7 +26,9 @@ const LONGEST: u64 = 32 << 20;
 const TRAIL_AT: u64 = 1 << 20;
 /// A byte for each class of inode numbers.
 const OPENED: Range<u64> = TRAIL_AT + 128..TRAIL_AT + 4096;
-const START: u64 = OPENED.end;
+/// A word for each class of process ids, which takes a descent through `exec`.
+const DESCENTS: Range<u64> = OPENED.end..OPENED.end + (32 << 10);
+const START: u64 = DESCENTS.end;
 pub const NAP: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy)]
@@ -44,6 +46,8 @@ pub enum Word {
     HasFile,
     SmallChanges,
     KeptBytes,
+    /// The processes of this run have shared out their work otherwise, so any may take another's looks.
+    IsMixed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +126,18 @@ impl Tape<'_> {
 
     pub fn may_have_opened(&self, inode: u64) -> bool {
         self.bytes(Self::place_of_mark(inode), 1).is_ok_and(|it| it == [1])
+    }
+
+    fn place_of_descent() -> u64 {
+        DESCENTS.start + 8 * crate::threads::real_pid() as u64 % (DESCENTS.end - DESCENTS.start)
+    }
+
+    pub fn hand_on_descent(&self, descent: Key) {
+        self.write(&descent.to_ne_bytes(), Self::place_of_descent());
+    }
+
+    pub fn handed_descent(&self) -> Key {
+        self.words::<1>(Self::place_of_descent())[0]
     }
 
     fn write(&self, bytes: &[u8], at: u64) {
@@ -248,10 +264,12 @@ impl Tape<'_> {
         postcard::from_bytes(&self.bytes(at + HEAD, len).ok()?).ok()
     }
 
-    /// In a turn: where the call with this key is, if it is due, and whether any other comes first.
-    pub fn find(&self, key: Key) -> Option<(u64, Former, bool)> {
-        let (index, found) = self.due().enumerate().find(|(_, (_, head))| head[1] == key)?;
-        Some((found.0, self.former(found)?, index > 0))
+    /// In a turn: where the call with this key is, if it is due, and whether any other comes first. With a `descent` it
+    /// must be that process's.
+    pub fn find(&self, key: Key, descent: Option<Key>) -> Option<(u64, Former, bool)> {
+        let like = self.due().enumerate().filter(|(_, (_, head))| head[1] == key);
+        let mut like = like.filter_map(|(index, found)| Some((found.0, self.former(found)?, index > 0)));
+        like.find(|(_, (_, answer), _)| descent.is_none() || answer.as_ref().map(|it| it.descent) == descent)
     }
 
     /// In a turn: whether the predecessor had run or mapped a file before its next change, and this run has not.
