@@ -18,7 +18,12 @@ Found by an independent test of the operator's tools. A job was stopped, its dir
 A command's loader is the system's, whose calls are not seen. Both wrote or loaded the other run's files. Now the first halts the job before its call, unless both paths lead to one file, and the second as the command leaves.
 
 In a moved job, each relative path now costs a `readlink` for its start, and one for each part. Other jobs make no more calls for it.
-In replay, the directory that a path starts from may be a stand-in. If that path had been led elsewhere, the call then differs from its record, and the job halts.
+
+An independent test of this fix found three new bugs in its relative paths:
+
+- After `study/ocean` had become `study`, the run's own `ocean/series` was taken for an old path. After `study` had become `study/first`, `mkdir -p` of the new path made `first/first`.
+  One step of a walk does not say which path is meant, so relative paths are no longer followed in such a job. **That case stays open.**
+- Replay halted once a link to the old path had changed, since a call was compared by where its path had led. It is now compared by the program's own path.
 
 ## Test
 

@@ -107,6 +107,55 @@ fn a_command_that_walks_down_an_old_path_follows_a_directory_that_was_moved() {
     assert_eq!(read(&job, "first/made/series"), "own\n");
 }
 
+#[test]
+fn a_relative_path_stays_in_a_run_that_was_moved_up() {
+    let job = legs(
+        r#"mkdir -p study/ocean/ocean; cd study/ocean; start true; mv $top/study/ocean $top/aside
+        rmdir $top/study; mv $top/aside $top/study; resume "echo own >ocean/series""#,
+    );
+    assert_eq!(read(&job, "study/ocean/series"), "own\n");
+}
+
+fn after_a_move_down(errand: &str) -> Job {
+    legs(&format!(
+        r#"mkdir study; cd study; start true; mv $top/study $top/aside
+        mkdir $top/study; mv $top/aside $top/study/first; resume "{errand}""#
+    ))
+}
+
+#[test]
+fn a_command_that_walks_down_the_new_path_of_a_run_that_was_moved_down_gets_there() {
+    assert!(after_a_move_down("mkdir -p $top/study/first/plots").path("study/first/plots").exists());
+}
+
+#[test]
+#[should_panic(expected = "was made in the old place")]
+fn known_issue_a_command_that_walks_down_the_old_path_of_a_run_that_was_moved_down_follows_it() {
+    let job = after_a_move_down("mkdir -p $top/study/plots");
+    assert!(!job.path("study/plots").exists(), "the directory was made in the old place");
+}
+
+#[test]
+fn a_moved_rank_is_replayed_though_a_link_to_the_old_path_has_changed_since() {
+    let top = tempfile::tempdir().unwrap();
+    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+    fs::create_dir(at("run")).unwrap();
+    let options = format!("-n 1 --machines 5 --checkpoint-every 1h --cwd {}", at("run").display());
+    let mut job = Job::run(&options, &Program::new("errands.c", ""));
+    fs::write(at("run/errand.0"), "ln -s $PWD/absent errand.1").unwrap();
+    job.wait_for_line("done 0").stop_with_archive();
+    fs::rename(at("run"), at("first")).unwrap();
+    std::os::unix::fs::symlink("first", at("run")).unwrap();
+    job.resume("").status();
+    fs::write(at("first/draft"), "rm errand.1").unwrap();
+    fs::rename(at("first/draft"), at("first/absent")).unwrap();
+    job.wait_for_line("done 1");
+    fs::write(at("first/errand.2"), "true").unwrap();
+    job.wait_for_line("done 2").kill_rank(0).wait_for_recovery();
+    fs::write(at("first/stop"), "").unwrap();
+    job.finish();
+}
+
 const LIBRARY: &str = r#"echo "char name[] = \"$name\";" | cc -shared -xc - -o physics.so"#;
 const LINKED: &str = "echo 'extern char name[]; int puts(const char *); int main() { puts(name); }' | cc -xc - -xnone $top/run/physics.so";
 const STATIC: &str = r#"echo "int creat(const char *, int), dprintf(int, const char *, ...);

@@ -233,7 +233,8 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
                 session.refuse_to_leave_stand_in(fd);
             }
         }
-        let asked = Asked { question: Question::new(call.number, &arguments(call, place)), fds };
+        let arguments = arguments(crate::undoing::moved::as_asked(call), place);
+        let asked = Asked { question: Question::new(call.number, &arguments), fds };
         // Replay asks by the program's names, whichever the files have here.
         let mut aliases = Vec::new();
         let call = super::inventory::with_aliases(call, &mut aliases);

@@ -17,6 +17,11 @@ pub const FOLLOW_AGAIN: Returned = -513;
 
 thread_local!(static FOLLOWED_IN_LEG: Cell<Option<u32>> = const { Cell::new(None) });
 
+thread_local! {
+    /// The arguments of this thread's latest call, before and after its paths were followed.
+    static LATEST: Cell<[[usize; 6]; 2]> = const { Cell::new([[0; 6]; 2]) };
+}
+
 /// Whether the job has been stopped and resumed since the paths of this thread's call were followed.
 pub fn is_outdated() -> bool {
     FOLLOWED_IN_LEG.get().is_some_and(|leg| Board::inherited().is_some_and(|board| board.leg() != leg))
@@ -37,12 +42,22 @@ fn follow_paths(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     if !crate::threads::is_inside() {
         FOLLOWED_IN_LEG.set(None);
     }
+    let asked = call.args;
     for place in places(call) {
         if let Some(path) = moved(call, place) {
             call = call.with(place.argument, paths.push_mut(path).as_ptr() as usize);
         }
     }
+    if !crate::threads::is_inside() {
+        LATEST.set([asked, call.args]);
+    }
     call
+}
+
+/// The call with the program's own paths. Where those lead depends on links, which may have changed by the time of a replay.
+pub fn as_asked(call: Syscall) -> Syscall {
+    let [asked, followed] = LATEST.get();
+    if call.args == followed { Syscall { args: asked, ..call } } else { call }
 }
 
 fn places(call: Syscall) -> impl Iterator<Item = Place> {
@@ -79,6 +94,8 @@ fn moved(call: Syscall, place: Place) -> Option<CString> {
     let (board, moves) = moves()?;
     let path = if path.starts_with(b"/") {
         path.to_vec()
+    } else if moves.are_nested() {
+        return None;
     } else {
         // A directory that the process has is the one that it means, even under an old path.
         let start =

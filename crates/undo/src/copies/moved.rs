@@ -91,6 +91,12 @@ impl Moves {
         Moves(all)
     }
 
+    /// Whether a directory now lies above or below an old place of its own. A part of a path may then be meant for either.
+    pub fn are_nested(&self) -> bool {
+        let mut moves = self.0.iter().map(|(from, to)| (as_path(from), as_path(to)));
+        moves.any(|(from, to)| from.starts_with(to) || to.starts_with(from))
+    }
+
     /// Where `path` leads.
     pub fn of(&self, path: &Path) -> PathBuf {
         self.follow(path.as_os_str().as_bytes()).map_or_else(|| path.into(), |it| as_path(&it).into())
