@@ -16,14 +16,16 @@ Found by an independent test of the operator's tools. A job was stopped, its dir
 
 **Made safe, and still open.** A traced command opens files, changes directory and starts programs itself, with its own path. Another path would have to be put in its memory, and no place there is known to be free: Go's stacks lie side by side.
 A command's loader is the system's, whose calls are not seen. Both wrote or loaded the other run's files. Now the first halts the job before its call, unless both paths lead to one file, and the second as the command leaves.
+That misses a library which the command has closed by then. Giving commands the diverted loader would mend both, and was too large a change to try.
 
 In a moved job, each relative path now costs a `readlink` for its start, and one for each part. Other jobs make no more calls for it.
 
-An independent test of this fix found three new bugs in its relative paths:
+An independent test of this fix found three new bugs and a gap in its relative paths:
 
 - After `study/ocean` had become `study`, the run's own `ocean/series` was taken for an old path. After `study` had become `study/first`, `mkdir -p` of the new path made `first/first`.
   One step of a walk does not say which path is meant, so relative paths are no longer followed in such a job. **That case stays open.**
 - Replay halted once a link to the old path had changed, since a call was compared by where its path had led. It is now compared by the program's own path.
+- A restored rank's first relative path started from the old working directory, where it had gone by name until its files were opened again.
 
 ## Test
 

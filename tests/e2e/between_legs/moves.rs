@@ -57,6 +57,23 @@ fn a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working
     }
 }
 
+#[test]
+fn the_first_relative_path_after_a_move_starts_from_the_new_place() {
+    let top = tempfile::tempdir().unwrap();
+    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+    fs::create_dir_all(at("run/out")).unwrap();
+    fs::write(at("run/out/own"), "").unwrap();
+    std::os::unix::fs::symlink(at("run/out"), at("run/link")).unwrap();
+    let options = format!("-n 1 --machines 5 --checkpoint-every 1h --cwd {}", at("run").display());
+    let mut job = Job::run(&options, &Program::new("by_path.c", "link"));
+    job.wait_for_line("ready").stop_with_archive();
+    fs::rename(at("run"), at("first")).unwrap();
+    job.resume("").status();
+    job.kill_rank(0).wait_for_recovery();
+    fs::write(at("first/out/stop"), "").unwrap();
+    job.finish();
+}
+
 fn read(job: &Job, name: &str) -> String {
     fs::read_to_string(job.path(name)).unwrap()
 }
@@ -193,6 +210,15 @@ fn known_issue_a_command_loads_its_own_library_after_a_move() {
 #[should_panic(expected = "cannot be led to the new place")]
 fn known_issue_a_static_command_follows_a_directory_that_was_moved() {
     assert_command_follows(STATIC, "./tool");
+}
+
+#[test]
+#[should_panic(expected = "the other run's library was used")]
+fn known_issue_a_command_that_closes_its_library_has_loaded_its_own_after_a_move() {
+    let build = r#"echo "void *dlopen(const char *, int), *dlsym(void *, const char *); int dlclose(void *), puts(const char *);
+        int main() { void *it = dlopen(\"$top/run/physics.so\", 2); puts(dlsym(it, \"name\")); dlclose(it); }" | cc -xc -"#;
+    let job = with_tool(build, "resume './tool >result'");
+    assert_eq!(read(&job, "first/result"), "own\n", "the other run's library was used");
 }
 
 #[test]

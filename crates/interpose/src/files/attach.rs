@@ -134,7 +134,8 @@ impl Session<'_> {
     /// In replay: goes there if it can, for the sake of what is not recorded.
     pub(super) fn follow_working_directory(&self) {
         if self.outside.files.has_working_directory() {
-            let _ = rustix::process::chdir(&self.outside.files.table[AT_FDCWD].found.at.path[..]);
+            let path = &self.outside.files.table[AT_FDCWD].found.at.path[..];
+            let _ = rustix::process::chdir(crate::undoing::moved::new_place(path).as_deref().unwrap_or(path));
         }
     }
 

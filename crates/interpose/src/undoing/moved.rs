@@ -89,6 +89,12 @@ fn moves() -> Option<(Board<BorrowedFd<'static>>, &'static Moves)> {
     Some((board, moves.as_ref()?))
 }
 
+/// Where a path that has no links now leads, if that is elsewhere.
+pub fn new_place(path: &[u8]) -> Option<Vec<u8>> {
+    let (board, moves) = moves()?;
+    moves.follow(path).filter(|_| !is_in_job(&board, path))
+}
+
 fn moved(call: Syscall, place: Place) -> Option<CString> {
     let path = Some(call.path(place.argument)).filter(|it| !it.is_empty())?;
     let (board, moves) = moves()?;
@@ -132,9 +138,8 @@ pub fn require_same_file(call: Syscall) {
 /// For a command that leaves. Its loader's calls are not seen.
 #[inline(never)]
 pub fn require_own_libraries() {
-    let Some((board, moves)) = moves() else { return };
-    for (_, is_code, path) in crate::code::mapped_files() {
-        if is_code && moves.follow(&path).is_some() && !is_in_job(&board, &path) {
+    for (_, is_code, path) in moves().iter().flat_map(|_| crate::code::mapped_files()) {
+        if is_code && new_place(&path).is_some() {
             halt_for_old_path(&path);
         }
     }
