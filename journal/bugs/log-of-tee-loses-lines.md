@@ -16,12 +16,14 @@ To leave `tee` running as a companion would mend all three. But a companion that
 
 ## Cost
 
-Under such a wrapper the log is written as with `tee -a`. An unwatched program that has the log's pipe leaves a doubt even if it prints nothing, and even with `--trust`.
+Under such a wrapper the log is written as with `tee -a`. An unwatched program that has the log's pipe leaves a doubt even if it prints nothing. An independent test found that this failed jobs with a silent, trusted tool, so such a one is now traced.
 
 ## Still open
 
 The lines of an unwatched program, and of one that the rank becomes (`known_issue_the_log_of_tee_has_what_an_unwatched_program_prints`).
 
+That test also found two wrong logs with code 0, too late for a fix. The log gets a whole buffer before the console does, so a short write is logged twice over. It should get what the call returns. And a tracer lets its program close the log's descriptor, which the library refuses. Each has an expected failure.
+
 ## Test
 
-`the_log_of_tee_has_what_the_wrapper_prints_while_the_program_runs` and the two tests after it, in `companions`.
+`the_log_of_tee_has_what_the_wrapper_prints_while_the_program_runs` and the tests after it, in `companions`.

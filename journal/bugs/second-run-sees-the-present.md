@@ -30,12 +30,17 @@ Times of files and directories were replayed already. Signals are now held while
 
 Two other ways were weighed. To halt at any reading would halt every second run of bash or Python. To stamp each entry, and show the next one's time, needs no record of readings, but two readings around a `sleep` would be equal.
 
-## A regression
+## Regressions
 
 An independent test of that fix ran four `awk`s at once, whose second run halted. All had one key for their readings. One took another's, whose own was not due until after its change, so both waited. Pipelines of bash had always halted in that way, now and then.
 
 Each look now has the *descent* of its process (`files/trail/descent.rs`), and is kept for the one that has the same. If that has not come after 4 s with no progress, as when a pool shares out its tasks otherwise, any process may take any look from then on, as before.
 This only chooses among looks that are due, so the argument above stands. The test is `processes_of_one_name_do_not_take_each_others_looks_in_a_second_run`.
+
+A command whose threads read the date under a small soft `ulimit -f` died of `SIGXFSZ`, with no failure. The trail lies beyond that limit, and one thread imposed it again under another's write. Such a write now discards the signal and is tried again (`despite_size_limit`).
+The test is `threads_of_a_command_may_read_the_date_under_a_soft_limit_on_files`.
+
+A million readings fill the trail, so that a failure after the next change halts the job. That is open, with an expected failure.
 
 ## Cost
 

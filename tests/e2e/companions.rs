@@ -236,6 +236,34 @@ fn the_log_of_tee_has_what_a_traced_program_prints() {
 }
 
 #[test]
+fn the_log_of_tee_has_what_a_trusted_program_prints() {
+    let script = r#"exec > >(tee log) 2>&1; "$@"; env -i /bin/echo trusted; env -u LD_PRELOAD /bin/echo piped 2>&1 | cat"#;
+    let outcome = behind(script, "--trust echo --checkpoint-every 1h").stop();
+    assert!(outcome.stdout.ends_with("trusted\npiped\n"));
+    assert_eq!(outcome.read("log"), outcome.stdout);
+}
+
+fn assert_log_is_whole(last_line: &str) {
+    let outcome = logging(last_line).stop();
+    assert!(outcome.read("log") == outcome.stdout, "the log is not what was printed");
+}
+
+/// A signal has the same effect as that flag.
+#[test]
+#[should_panic(expected = "the log is not what was printed")]
+fn known_issue_the_log_of_tee_has_only_what_a_short_write_has_printed() {
+    assert_log_is_whole(
+        r#"perl -MFcntl -e 'sysopen F, "/dev/stdout", O_WRONLY | O_NONBLOCK; syswrite F, ("x" x 1023 . "\n") x 2048'"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "the log is not what was printed")]
+fn known_issue_the_log_of_tee_has_what_a_traced_program_prints_after_closing_descriptors() {
+    assert_log_is_whole("env -i bash -c 'exec 958>&-; echo closed'");
+}
+
+#[test]
 fn a_job_does_not_succeed_with_a_log_of_tee_that_lacks_what_an_unwatched_program_has_printed() {
     logging("env -u LD_PRELOAD /bin/echo unwatched").stop_with_doubt("missing from the log of `tee`");
     let outcome = logging("env -u LD_PRELOAD /bin/echo unwatched | cat").stop();

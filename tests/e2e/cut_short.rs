@@ -142,6 +142,24 @@ fn processes_of_one_name_do_not_take_each_others_looks_in_a_second_run() {
     }
 }
 
+/// The trail lies beyond that limit.
+#[test]
+fn threads_of_a_command_may_read_the_date_under_a_soft_limit_on_files() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("errands.c", ""));
+    let tool = Program::new("dating_threads.c", "").path;
+    crate::unwatched::run_errand(&mut job, &format!("ulimit -S -f 1000; {}; echo $? >code", tool.display()));
+    assert_eq!(job.stop().read("code"), "0\n");
+}
+
+/// A known issue. The readings fill the trail.
+#[test]
+#[should_panic(expected = "It cannot be run again")]
+fn known_issue_a_rank_survives_a_failure_in_a_command_that_had_read_the_date_a_million_times() {
+    let mut job = running("perl -e '$now = time for 1..1e6'; : >out; WAIT", "nothing");
+    kill(&mut job);
+    job.finish_or_report();
+}
+
 fn assert_halts_for(look: &str) {
     let mut job = running(&format!("x=$({look}); echo more >>input; WAIT; echo $x"), "nothing");
     kill(&mut job);

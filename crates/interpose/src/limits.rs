@@ -165,6 +165,26 @@ pub fn within_size(size: u64, write: impl FnOnce() -> Option<Returned>) -> Optio
     result.filter(|&result| result != failure(EFBIG))
 }
 
+/// Makes a write of Regrow's own, though another thread may have lifted the limits, and impose them again at any moment.
+/// It begins no later than `at`.
+pub fn despite_size_limit<T>(at: u64, write: impl Fn() -> rustix::io::Result<T>) -> rustix::io::Result<T> {
+    let refusal = 1u64 << (SIGXFSZ - 1);
+    crate::children::without_signals(|| {
+        loop {
+            let (_lifted, result) = (lift_limits(), write());
+            if !matches!(result, Err(rustix::io::Errno::FBIG)) {
+                return result;
+            }
+            raw(SYS_rt_sigtimedwait, [&raw const refusal as usize, 0, [0u64; 2].as_ptr() as usize, 8]);
+            let is_hard = LIFTER.load(SeqCst) == thread() || FILE_SIZE.in_kernel()[1] <= at;
+            if is_hard {
+                return result;
+            }
+            rustix::thread::sched_yield();
+        }
+    })
+}
+
 /// Whether the kernel would refuse the program a file this long.
 pub fn is_too_long(len: u64) -> bool {
     len > FILE_SIZE.in_kernel()[0].min(FILE_SIZE.soft.load(SeqCst))

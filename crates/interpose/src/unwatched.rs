@@ -112,8 +112,11 @@ fn may_be_traced(board: &Board<BorrowedFd>, exec: Syscall, program: &[u8]) -> bo
     }
     let environment = words(exec, 2);
     let has = |name: &str| environment.iter().any(|it| it.starts_with(name.as_bytes()));
+    // Only a tracer can copy what a trusted program prints to the log of `tee`.
+    let is_logged = |fd| crate::script::log_for(crate::threads::real_pid() as u32, fd).is_some();
     // To remove that one variable is how a user asks Regrow to keep out of a program.
-    let is_left_alone = has("REGROW_RANK=") && !has("LD_PRELOAD=") || is_trusted(board, program);
+    let is_left_alone = has("REGROW_RANK=") && !has("LD_PRELOAD=")
+        || is_trusted(board, program) && !is_logged(1) && !is_logged(2);
     let is_first = board.first_process() == Some(crate::threads::real_pid() as u32);
     !(is_left_alone
         || is_first

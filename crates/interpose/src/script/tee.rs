@@ -78,7 +78,7 @@ pub fn doubt_log(pid: u32, program: &[u8]) {
     let is_logged = |fd| log_for(pid, fd).is_some() || threads::is_rank() && pipes::is_copied_to_logs(fd);
     if [1, 2].into_iter().any(is_logged) {
         crate::doubt::note(&format!(
-            "has run {}, whose output is missing from the log of `tee`. Pipe that program's output through `cat`",
+            "has run {}, whose output is missing from the log of `tee`. Add `2>&1 | cat` to that command",
             show(program)
         ));
     }

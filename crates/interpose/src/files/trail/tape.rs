@@ -12,6 +12,7 @@ use crate::files::claims::{Key, Log, frame, frames};
 use crate::files::kernel_locks::set;
 use crate::files::lock_records::{Lock, Owner, Strength};
 use crate::files::{reopen, sleep};
+use crate::limits::despite_size_limit;
 use regrow_shm::Board;
 use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags, Result};
@@ -141,8 +142,7 @@ impl Tape<'_> {
     }
 
     fn write(&self, bytes: &[u8], at: u64) {
-        let _lifted = crate::lift_limits();
-        let _ = rustix::io::pwrite(self.0.0, bytes, at);
+        let _ = despite_size_limit(at, || rustix::io::pwrite(self.0.0, bytes, at));
     }
 
     fn words<const COUNT: usize>(&self, at: u64) -> [u64; COUNT] {
@@ -299,11 +299,13 @@ impl Tape<'_> {
 
     /// It needs no turn.
     pub fn note_look(&self, key: Key, answer: Answer) -> Result<()> {
-        let (bytes, _lifted) = (frame(&Entry::Look(key, answer)), crate::lift_limits());
+        let bytes = frame(&Entry::Look(key, answer));
         require_room()?;
         let append =
             || rustix::io::pwritev2(self.0.0, &[std::io::IoSlice::new(&bytes)], 0, ReadWriteFlags::APPEND);
-        (self.len()? < LONGEST && append()? == bytes.len()).then_some(()).ok_or(Errno::FBIG)
+        (self.len()? < LONGEST && despite_size_limit(2 * LONGEST, append)? == bytes.len())
+            .then_some(())
+            .ok_or(Errno::FBIG)
     }
 
     pub fn open(&self) -> Result<OwnedFd> {
