@@ -14,6 +14,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 
 ## There was no time
 
+- A launcher that is cut off from the job directory too. `faults::network` demands its 70, since a job that is gone looks the same.
 - A `TMPDIR` that only other computers cannot make.
 - On NFS: an append after a freeze, which must strike within microseconds of one call, and what is left of the wait of 90 s. A deleted scratch file can also [show no link](bugs/scratch-file-shows-no-link-on-nfs.md) after a restore. These need the emulated computer.
 - A paused machine's lock on another file server than the job directory's, which needs two servers.

@@ -14,7 +14,7 @@ Whoever may rename a directory above the job's could have another program run as
 ## Fix
 
 `build::words_to_run` gives the words for every start of the running executable: here, through `ssh`, through `srun`, and by a standby launcher. An installed Regrow is run by its name, as before.
-The line needs `/bin/sh` and `find` on each machine, and refuses without them. A job of an earlier release starts its daemons with its own code, so this cannot reach it.
+The line needs `/bin/sh` and `find` on each machine, and refuses without them. An independent test resumed with a `PATH` that lacked `find`, so that is now sought in the system's own. A job of an earlier release starts its daemons with its own code, so this cannot reach it.
 
 ## Test
 

@@ -8,11 +8,10 @@ A console heeded the signs of life in the job directory only if `SLURM_JOB_ID` w
 
 ## Fix
 
-That condition is gone. Every console waits while the job directory shows signs of life, or is out of reach too. It still gives up if its directory shows none, as a copy does.
+Every console now waits while the job directory shows signs of life. It still gives up if its directory shows none, as a copy does.
 
-## Cost
-
-A console whose job directory has been deleted, and whose machines are all silent, waits until it is interrupted. It did so under Slurm already.
+At first every console also waited while that directory was out of reach. An independent test deleted the directory of a job whose machines were all silent, and its launcher waited for ever.
+A directory that is unmounted looks just the same, so only a console under Slurm waits then, as before (`a_console_gives_up_on_silent_machines_whose_job_directory_is_gone`).
 
 ## Test
 

@@ -134,6 +134,8 @@ fn after_an_upgrade_no_daemon_is_run_from_a_directory_that_has_taken_the_place_o
     job.wait_for_progress().stop_with_archive();
     upgrade(&prefix);
 
+    job.resume_with(|resume| resume.env("PATH", "/nowhere")).wait_for_progress().stop_with_archive();
+
     let copy = kept(&job, "regrow").remove(0);
     let planted = job.path("decoy").join(copy.strip_prefix(job.path("job")).unwrap());
     fs::create_dir_all(planted.parent().unwrap()).unwrap();

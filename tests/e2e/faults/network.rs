@@ -201,6 +201,13 @@ fn a_launcher_that_is_cut_off_stays_while_the_job_shows_signs_of_life_and_gives_
     cluster.end_orphans();
 }
 
+#[test]
+fn a_console_gives_up_on_silent_machines_whose_job_directory_is_gone() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 5s");
+    cluster.pause(&["m0", "m1", "m2", "m3", "m4"]).shell("mv job gone");
+    cluster.wait("the console to give up", |job| job.has_ended().then_some(()));
+}
+
 /// Its exit would end the batch script, and Slurm would end the job.
 #[test]
 fn under_slurm_it_stays_for_as_long_as_the_job_shows_signs_of_life() {

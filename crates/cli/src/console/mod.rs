@@ -84,6 +84,8 @@ pub struct Console {
     pub printer: Printer,
     /// The addresses in the job directory.
     known: Vec<SocketAddr>,
+    /// Slurm would end a job that may be healthy, and has a time limit for one that is gone with its directory.
+    holds_allocation: bool,
     /// The last that was read since the job went out of reach.
     sign_of_life: Option<Vec<u8>>,
 
@@ -125,6 +127,7 @@ impl Console {
             deadlocks: Default::default(),
             is_terse: false,
             known: Vec::new(),
+            holds_allocation: std::env::var_os("SLURM_JOB_ID").is_some(),
             sign_of_life: None,
             now: Time::ZERO,
             last_turn: Instant::now(),
@@ -295,12 +298,13 @@ if !self.is_terse && self.quiet_since.is_none() && self.verdict.view().roster.ho
         self.take_over();
     }
 
-    /// Whether the job has given a new sign of life, or this machine could not see one and has no proof of its end.
+    /// Whether the job has given a new sign of life, or under Slurm this machine could not see one and has no proof of its end.
     fn may_be_running(&mut self) -> bool {
         match self.job.sign_of_life() {
             Some(sign) => self.sign_of_life.replace(sign.clone()).is_some_and(|last| last != sign),
             None => {
-                self.job.is_out_of_reach()
+                self.holds_allocation
+                    && self.job.is_out_of_reach()
                     && !self.contacts.all_refuse(&self.verdict.view().roster, &self.known)
             }
         }

@@ -42,7 +42,7 @@ pub fn hand_over_other_format(path: &Path) -> Result<()> {
 
 /// Runs `$1` of the directory `$0` if that is this user's alone, as [`JobDir::checked`] finds out. 126 is the shell's code for
 /// a file that it cannot run. A command line cannot hold a [guard](JobDir::guard), since anybody may read it.
-const FROM_CHECKED: &str = r#"d=/proc/self/fd/9/; { [ -O $d ] && [ "$(find $d -prune ! -perm /022)" ] && exec "$d$@"; } 9<"$0/."; echo "$0 is out of reach, or is not this user's alone" >&2; exit 126"#;
+const FROM_CHECKED: &str = r#"d=/proc/self/fd/9/; { [ -O $d ] && [ "$(command -p find $d -prune ! -perm /022)" ] && exec "$d$@"; } 9<"$0/."; echo "$0 is out of reach, or is not this user's alone" >&2; exit 126"#;
 
 /// How that ends its complaint.
 pub const NOT_ALONE: &str = "is not this user's alone";
