@@ -397,6 +397,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A successor wrote before it had its lock again](bugs/writes-before-the-lock.md) | the writes that it had held back came first |
 | [A restart waited for the job directory](bugs/marks-hold-up-a-start.md) | the daemon looked for the marks of earlier incarnations first |
 | [A file call could wait for room in the sender log](bugs/file-call-waits-for-room.md) | it appended acknowledgements, where no checkpoint is taken |
+| [`MPI_Waitany` starves all sends but the first](bugs/waitany-starves-renewed-sends.md) | open: complete sends share one handle |
+| [A daemon that failed to join makes a running job seem halted](bugs/failed-return-seems-a-halt.md) | open: its exit record speaks for the job |
 | [A flood delayed `MPI_Waitany`](bugs/flood-delays-waitany.md) | it looked at its deadline only when its inbox was empty |
 | [A resume on two kinds of machine halted](bugs/resumed-on-two-kinds.md) | a rank was tried only on the kind that it had first been given |
 | [A hangup to a wrapper finished an unfinished job](bugs/hangup-to-a-wrapper.md) | only `SIGTERM` was held back in a script |
