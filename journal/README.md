@@ -675,6 +675,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A synchronous send to oneself was incomplete after a recovery](bugs/send-to-self-is-incomplete-after-a-recovery.md) | replay returned a message that it had not acknowledged |
 | [A daemon ran code from a directory that had taken its job's place](bugs/code-from-a-swapped-job-directory.md) | pins and copies were found by path |
 | [A space in a path left wrappers and commands unwatched](bugs/paths-with-spaces.md) | the loader splits `LD_PRELOAD` there |
+| [A resume returns to a lost machine that was drained](bugs/resume-returns-to-a-lost-machine-that-was-drained.md) | open: its drain is never done |
 | [A lost machine that was drained returned and took ranks](bugs/drained-machine-returns-and-takes-ranks.md) | the drain gave no order |
 | [Lent spares failed together, and a drain confirmed the batch host](bugs/lent-spares-fail-together.md) | neither command asked what Slurm would do |
 | [A standby launcher requeued a script that started afresh](bugs/standby-requeues-a-script-that-starts-afresh.md) | it looked for two words anywhere |
