@@ -14,6 +14,8 @@ The rank appends too if any process above it has the log. A tracer copies its pr
 
 To leave `tee` running as a companion would mend all three. But a companion that appends raises a fence, so `tee -a` would make every failure halt the job. A relay for each unwatched program would let the script's next line overtake that program's last.
 
+A second independent test found two more wrong logs. The log got a whole buffer before the console did, so what a signal had cut short was logged twice. It now gets what the call has returned. And a tracer let its program close the log's descriptor, as Python's `subprocess` does. It now refuses the same calls as the library.
+
 ## Cost
 
 Under such a wrapper the log is written as with `tee -a`. An unwatched program that has the log's pipe leaves a doubt even if it prints nothing. An independent test found that this failed jobs with a silent, trusted tool, so such a one is now traced.
@@ -21,8 +23,6 @@ Under such a wrapper the log is written as with `tee -a`. An unwatched program t
 ## Still open
 
 The lines of an unwatched program, and of one that the rank becomes (`known_issue_the_log_of_tee_has_what_an_unwatched_program_prints`).
-
-That test also found two wrong logs with code 0, too late for a fix. The log gets a whole buffer before the console does, so a short write is logged twice over. It should get what the call returns. And a tracer lets its program close the log's descriptor, which the library refuses. Each has an expected failure.
 
 ## Test
 

@@ -250,16 +250,14 @@ fn assert_log_is_whole(last_line: &str) {
 
 /// A signal has the same effect as that flag.
 #[test]
-#[should_panic(expected = "the log is not what was printed")]
-fn known_issue_the_log_of_tee_has_only_what_a_short_write_has_printed() {
-    assert_log_is_whole(
-        r#"perl -MFcntl -e 'sysopen F, "/dev/stdout", O_WRONLY | O_NONBLOCK; syswrite F, ("x" x 1023 . "\n") x 2048'"#,
-    );
+fn the_log_of_tee_has_only_what_a_short_write_has_printed() {
+    let perl = r#"perl -MFcntl -e 'sysopen F, "/dev/stdout", O_WRONLY | O_NONBLOCK; syswrite F, ("x" x 1023 . "\n") x 2048'"#;
+    assert_log_is_whole(perl);
+    assert_log_is_whole(&format!("env -i {perl}"));
 }
 
 #[test]
-#[should_panic(expected = "the log is not what was printed")]
-fn known_issue_the_log_of_tee_has_what_a_traced_program_prints_after_closing_descriptors() {
+fn the_log_of_tee_has_what_a_traced_program_prints_after_closing_descriptors() {
     assert_log_is_whole("env -i bash -c 'exec 958>&-; echo closed'");
 }
 

@@ -32,7 +32,7 @@ pub use family::{link, read, read_at};
 pub use fences::before_change;
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
-pub use tee::{doubt_log, log_for, take_over_from_tee};
+pub use tee::{doubt_log, log_for, refusal_for_log, take_over_from_tee};
 pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, withdraw_image};
 
 pub use family::{beside, name as name_of, parent as parent_of};
@@ -89,8 +89,11 @@ fn board() -> Board<BorrowedFd<'static>> {
 
 /// A call by a watched process. `place` is where its path is, if it has one.
 pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
+    tee::keep_log(call, || answer(call, place))
+}
+
+fn answer(call: Syscall, place: Option<Place>) -> Option<Returned> {
     match call.number {
-        _ if let Some(result) = tee::keep_log(call) => Some(result),
         // Python closes every descriptor before it starts a program.
         SYS_close if KEPT.contains(&call.int(0)) => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),

@@ -8,8 +8,8 @@ use super::sharing::{descriptors, flags_and_offset};
 use super::{board, family};
 use crate::Session;
 use crate::children::pipes;
-use crate::files::{path_of, replace_descriptor, show};
-use crate::route::{Routed, route};
+use crate::files::{bytes_written_by, path_of, replace_descriptor, show};
+use crate::route::make;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
 use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write, SYS_writev};
@@ -180,25 +180,38 @@ pub(super) fn take_over_in_script() {
         .for_each(|fd| replace_descriptor(fd::OUTPUTS[0], fd));
 }
 
-/// A call by a process of the script. If that has a log, the log gets what it prints, and stays open.
-pub(super) fn keep_log(call: Syscall) -> Option<Returned> {
-    let has_log = || rustix::fs::fcntl_getfl(borrow(LOG)).is_ok_and(|flags| flags.contains(OFlags::APPEND));
-    let is_logged = |argument| has_log() && path_of(call.int(argument)) == path_of(fd::OUTPUTS[0]);
+/// The error for a call that would bypass the log, or close it. The callers then write, or close one descriptor at a time.
+fn refusal(call: Syscall, has_log: impl Fn() -> bool, is_logged: impl Fn(RawFd) -> bool) -> Option<Returned> {
     match call.number {
-        SYS_write | SYS_writev if is_logged(0) => {
-            let copy = call.with(0, LOG as usize);
-            if let Routed::Unwatched = route(copy, 0) {
-                copy.execute();
-            }
-            None
-        }
-        // Their callers then write, or close one descriptor at a time.
-        SYS_sendfile if is_logged(0) => Some(failure(libc::EINVAL)),
-        SYS_splice if is_logged(2) => Some(failure(libc::EINVAL)),
+        SYS_sendfile if is_logged(call.int(0)) => Some(failure(libc::EINVAL)),
+        SYS_splice if is_logged(call.int(2)) => Some(failure(libc::EINVAL)),
         SYS_close_range if has_log() => Some(failure(libc::ENOSYS)),
         SYS_close if call.int(0) == LOG && has_log() => Some(failure(libc::EBADF)),
         _ => None,
     }
+}
+
+/// That for a call by a traced process.
+pub fn refusal_for_log(pid: u32, call: Syscall) -> Option<Returned> {
+    refusal(call, || has_log(pid), |fd| log_for(pid, fd).is_some())
+}
+
+/// A call by a process of the script. If that has a log, the log gets what it prints, and stays open. `route` gives the
+/// call's result, if it has made that.
+pub(super) fn keep_log(call: Syscall, route: impl FnOnce() -> Option<Returned>) -> Option<Returned> {
+    let has_log = || rustix::fs::fcntl_getfl(borrow(LOG)).is_ok_and(|flags| flags.contains(OFlags::APPEND));
+    let is_logged = |fd| has_log() && path_of(fd) == path_of(fd::OUTPUTS[0]);
+    if !matches!(call.number, SYS_write | SYS_writev) || !is_logged(call.int(0)) {
+        return refusal(call, has_log, is_logged).or_else(route);
+    }
+    // A signal may cut it short, and the caller then writes the rest again.
+    let printed = route().unwrap_or_else(|| call.execute());
+    if printed > 0 {
+        let joined = (call.number == SYS_writev).then(|| bytes_written_by(call));
+        let start = joined.as_ref().map_or(call.args[1], |it| it.as_ptr() as usize);
+        make(Syscall { number: SYS_write, args: [LOG as usize, start, printed as usize, 0, 0, 0] });
+    }
+    Some(printed)
 }
 
 impl Session<'_> {

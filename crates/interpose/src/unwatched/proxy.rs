@@ -201,18 +201,21 @@ pub fn judge(
     if trail::asks_the_time_or_after_others(call, is_traced) && trail::is_repeating() {
         trail::halt_for_look();
     }
-    let log_for = |argument| crate::script::log_for(tracee.0 as u32, call.int(argument));
     match call.number {
-        SYS_write | SYS_writev if let Some(log) = log_for(0) => {
-            transfer(tracee, call.with(0, log as usize)).map(|_| Verdict::Pass)
+        SYS_write | SYS_writev if let Some(log) = crate::script::log_for(tracee.0 as u32, call.int(0)) => {
+            let printed = transfer(tracee, call, usize::MAX)?;
+            if printed > 0 {
+                transfer(tracee, call.with(0, log as usize), printed as usize);
+            }
+            Some(Verdict::Answer(printed))
         }
-        // Their callers then write.
-        SYS_sendfile if log_for(0).is_some() => Some(Verdict::Answer(failure(EINVAL))),
-        SYS_splice if log_for(2).is_some() => Some(Verdict::Answer(failure(EINVAL))),
+        _ if let Some(error) = crate::script::refusal_for_log(tracee.0 as u32, call) => {
+            Some(Verdict::Answer(error))
+        }
         SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_write | SYS_pwrite64 | SYS_writev
         | SYS_pwritev => {
             if has_file(0) {
-                transfer(tracee, call)
+                transfer(tracee, call, usize::MAX).map(Verdict::Answer)
             } else {
                 Some(Verdict::Pass)
             }
@@ -406,8 +409,8 @@ fn judge_exec(board: &Board<BorrowedFd>, tracee: Tracee, call: Syscall) -> Optio
     Some(if loads_library { Verdict::Release } else { Verdict::Pass })
 }
 
-/// Reads or writes a file.
-fn transfer(tracee: Tracee, call: Syscall) -> Option<Verdict> {
+/// Reads or writes a file, for at `most` so many bytes.
+fn transfer(tracee: Tracee, call: Syscall, most: usize) -> Option<Returned> {
     let parts = match call.number {
         SYS_read | SYS_pread64 | SYS_write | SYS_pwrite64 => call.args[1..3].to_vec(),
         _ => tracee.words(call.args[1], 2 * Some(call.args[2]).filter(|&it| it <= UIO_MAXIOV as usize)?)?,
@@ -430,8 +433,9 @@ fn transfer(tracee: Tracee, call: Syscall) -> Option<Verdict> {
         })
     };
     take_name(tracee);
-    let total = parts.iter().fold(0usize, |sum, it| sum.saturating_add(it[1])).min(i32::MAX as usize);
-    let transferred = crate::files::in_pieces(total, LONGEST, |done, len| {
+    let total =
+        parts.iter().fold(0usize, |sum, it| sum.saturating_add(it[1])).min(most).min(i32::MAX as usize);
+    crate::files::in_pieces(total, LONGEST, |done, len| {
         let is_write = matches!(number, SYS_write | SYS_pwrite64);
         // `O_DIRECT` needs an aligned buffer.
         let mut room = vec![0; len + PAGE];
@@ -448,6 +452,5 @@ fn transfer(tracee: Tracee, call: Syscall) -> Option<Verdict> {
         let delivered =
             pieces(done, rest.len()).try_for_each(|(at, count)| tracee.write(at, rest.split_off(..count)?));
         Some(delivered.map_or(failure(EFAULT), |()| result))
-    });
-    transferred.map(Verdict::Answer)
+    })
 }
