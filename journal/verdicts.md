@@ -11,7 +11,7 @@ The computer's load was 100 to 290, on 32 cores. Later changes to the code were 
 |---|--:|--:|---|
 | `audit/frozen/check --minutes 0` | 94200 | 134 | 127 right, and 7 with only the listed open bugs. It had 1,329 faults and 15,693,951 messages |
 | Its four scenarios on NFS at once, on three busy cores each | 94300 | 4 | All undecided. They were still printing when their 13 minutes ended, just after their first fault |
-| `files-on-nfs3` and `frames-on-nfs4` again, on four cores each | 94300 | 2 | Right, in 412 and 370 s. d8c4e714 was no quicker beside them |
+| The same again, on four cores each | 94300 | 4 | Three right, in 370 to 412 s, and d8c4e714 was no quicker beside them. `files-on-nfs4` was ended unfinished after 7 minutes, for lack of time, and has no verdict |
 | `tests/cases/record/check` | 9440 | 26 | 24 right. `hail` and `withheld` were bad |
 | That check as its author left it | 9450 | 26 | All right |
 
@@ -116,7 +116,7 @@ Of the 158, 71 held, 70 are broken, and 17 were not checked.
 | Q78 | held | Probes and Load, also from a handler and amid faults |
 | Q79 | held | Probes, but not for errors or structs |
 | Q80 | held | Load and Frozen, for collective calls. Not the shared pointer or atomic mode |
-| Q81 | held | Frozen on NFS 4.2, for collective calls with default caching. Not HDF5 or netCDF-4 |
+| Q81 | held | Frozen on NFS 3 and 4.2, for collective calls with default caching. Not HDF5 or netCDF-4 |
 | Q82 | **broken** | Late writes, appends on NFS and stale bytes on GlusterFS. A deleted file that is open halts the job |
 | Q83 | **broken** | A change of name, or an append on NFS, can be made twice |
 | Q84 | not checked | No independent run covers it |
