@@ -11,6 +11,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 | What was seen once | No cause is known, so there is nothing to repeat |
 | A halt for a long here-document | An independent test saw it, but 30 tries with 0.1 to 15 MB did not: on descriptors 0 and 3, from the wrapper and the launcher, with and without `exec`, read early or late, through a kill, a lost machine and a resume. NFS and a second computer were not tried |
 | A second run of several copies of a traced program at once | Their tracers have one descent, so they take each other's looks. Whether that halts the job rests on a race |
+| A halt when packed ranks all remove a directory on their own disks at once | It showed in one run of `make test`, and in none of 12 more. One order, with a neighbour first, did not show it. The test of the doubt now has one rank remove it, each of the two in turn |
 | The advisory for `protobuf` | `make advisories` shows it, and needs the network |
 
 ## There was no time

@@ -339,16 +339,15 @@ fn a_mkdir_elects_one_rank_of_each_first_computer_after_they_have_been_parted_an
     assert_says(PACKED, PLAIN, steps, commands, &["20 leaders of 20 kinds", "exit 0"]);
 }
 
+/// Rank 2 has joined rank 0, and each is told that it has made the directory.
 #[test]
 fn to_remove_a_directory_that_has_elected_ranks_of_two_computers_leaves_a_doubt() {
-    let steps = "*:wait:go *:run:'mkdir /mnt/d; true' *:run:'rmdir /mnt/d; true'";
-    assert_says(
-        PACKED,
-        PLAIN,
-        steps,
-        "lose b; finish",
-        &["has removed /mnt/d, which ranks of another", "exit 1"],
-    );
+    for rank in [0, 2] {
+        let steps =
+            format!("*:wait:go 2:run:'mkdir /mnt/d' *:run:'mkdir /mnt/d; true' {rank}:run:'rmdir /mnt/d'");
+        let expected = ["has removed /mnt/d, which ranks of another", "exit 1"];
+        assert_says(PACKED, PLAIN, &steps, "lose b; finish", &expected);
+    }
 }
 
 #[test]
