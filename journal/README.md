@@ -174,6 +174,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Open bugs with no expected failure](open-bugs.md) | which ones no test can show, and for which there was no time |
 | [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
 | [Independent tests of the fixes](tests-of-the-fixes.md) | what they found in 0.2.0 and after it, and what nobody else has tried |
+| [The checks after the fixes to 0.2.0](final-checks.md) | the cases, MPICH's suite, 256 machines, and speed with a loss |
 | [Verdicts on the promises of 0.2.0](verdicts.md) | which of Q1 to Q158 held, and the last runs under faults |
 | [Checks that had been loosened](restored-checks.md) | how each has ended; two had hidden bugs |
 | [Runs of the audit](audit-runs.md) | its verdicts on ten and twenty real machines with GlusterFS, and the checks that were replaced |

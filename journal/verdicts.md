@@ -11,7 +11,8 @@ The computer's load was 100 to 290, on 32 cores. Later changes to the code were 
 |---|--:|--:|---|
 | `audit/frozen/check --minutes 0` | 94200 | 134 | 127 right, and 7 with only the listed open bugs. It had 1,329 faults and 15,693,951 messages |
 | Its four scenarios on NFS at once, on three busy cores each | 94300 | 4 | All undecided. They were still printing when their 13 minutes ended, just after their first fault |
-| The same again, on four cores each | 94300 | 4 | Three right, in 370 to 412 s, and d8c4e714 was no quicker beside them. `files-on-nfs4` was ended unfinished after 7 minutes, for lack of time, and has no verdict |
+| The same again, on four cores each | 94300 | 4 | Three right, in 370 to 412 s, and d8c4e714 was no quicker beside them. `files-on-nfs4` was ended unfinished after 7 minutes, for lack of time |
+| `files-on-nfs4` alone on the idle computer, at 21c63d78 | 94300 | 1 | Right |
 | `tests/cases/record/check` | 9440 | 26 | 24 right. `hail` and `withheld` were bad |
 | That check as its author left it | 9450 | 26 | All right |
 
