@@ -727,6 +727,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restored rank runs past its `timeout`](bugs/restored-rank-has-no-timeout.md) | its script has no process; now a doubt, and open |
 | [A command that is rebuilt runs as the new build](bugs/rebuilt-command.md) | only the rank's and its script's code is kept, and MPICH does the same; open |
 | [A command that is killed as it appends on NFS stalls the others](bugs/command-killed-in-its-turn.md) | only its own computer can see that it has gone; open |
+| [A filter's file kept lines of a lost rank](bugs/filter-keeps-a-lost-ranks-lines.md) | its writes wait for no receipt; now a doubt, and open |
 | [A filter that printed halted a second recovery](bugs/filter-that-prints-halts.md) | a restored rank gave its companions' lines a place among its own calls; partly open |
 | [A static command spoilt every later recovery](bugs/static-command-spoils-a-recovery.md) | nothing showed what it had done; it is now traced |
 | [Boehm's collector crashed a rank with threads](bugs/collector-scans-regrows-stack.md) | its handler ran on a stack of Regrow's |

@@ -60,6 +60,8 @@ fn assert_survive_failures(scripts: &[&str]) {
         let mut job = behind(script, OFTEN);
         after_checkpoints(&mut job).kill_rank(0).wait_for_recovery();
         after_checkpoints(&mut job).kill_machines(&["m0"]).wait_for_recovery();
+        // To end before the place of the failure is a known issue, which `writing_less_the_second_time` shows.
+        after_checkpoints(&mut job);
         assert_is_right(&job.stop(), script);
     }
 }
@@ -67,6 +69,32 @@ fn assert_survive_failures(scripts: &[&str]) {
 #[test]
 fn a_filter_passes_each_line_once_through_two_failures() {
     assert_survive_failures(&FILTERS);
+}
+
+fn writing_less_the_second_time(script: &str) -> Job {
+    let program = Program::new("forgetful.c", "").through("starting.sh");
+    let mut job = Job::init("-n 1 --machines 3 -k 2 --checkpoint-every 1h", &program);
+    std::fs::write(job.path("script"), script).unwrap();
+    job.start_nodes(3).attach().wait_for_checkpoints(1).tell("go");
+    job.wait("both lines", |job| {
+        std::fs::read_to_string(job.path("log")).ok().filter(|it| it.contains("second"))
+    });
+    job.tell("forgotten").kill_rank(0).wait_for_recovery();
+    job
+}
+
+#[test]
+fn a_job_does_not_succeed_with_lines_that_only_a_lost_rank_has_fed_to_a_filter() {
+    for script in [r#""$@" | tee log | cat >/dev/null"#, r#""$@" | while read -r it; do echo $it; done >log"#]
+    {
+        writing_less_the_second_time(script).stop_with_doubt("that file's end is left over");
+    }
+}
+
+#[test]
+#[should_panic(expected = "that file's end is left over")]
+fn known_issue_a_filters_file_has_only_what_the_last_incarnation_has_printed() {
+    assert_eq!(writing_less_the_second_time(r#""$@" | cat >log"#).stop_or_report().read("log"), "first\n");
 }
 
 #[test]

@@ -23,6 +23,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
 use std::os::fd::BorrowedFd;
 
+/// A shell's redirections use the descriptors below this.
+const FEW: i32 = 10;
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 /// Comes before each call by a script.
@@ -30,6 +32,13 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
     let is_in_force = !board().has_rank_left() || super::resting::is_restored() && !board().is_dismissed();
     if board().companions_epoch() == 0 || !is_in_force {
         return;
+    }
+    if board().keeper().is_some() && board().has_rank_left() {
+        match call.number {
+            SYS_close if call.int(0) >= 0 => doubt_leftover(call.int(0)),
+            SYS_exit_group => (1..FEW).for_each(doubt_leftover),
+            _ => {}
+        }
     }
     if place.is_some() && board().is_capture_late() {
         board().note_late_look();
@@ -59,6 +68,19 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
             show(&path_of(call.int(0)))
         )),
         _ => raise(&what),
+    }
+}
+
+/// A filter's writes do not wait for the rank's receipts, so a lost rank may have fed it more than its successor does.
+fn doubt_leftover(fd: i32) {
+    let is_plain_output = rustix::fs::fcntl_getfl(borrow(fd))
+        .is_ok_and(|flags| flags & (OFlags::RWMODE | OFlags::APPEND) == OFlags::WRONLY);
+    let Some(file) = is_plain_output.then(|| named_file(fd)).flatten() else { return };
+    if rustix::fs::tell(borrow(fd)).is_ok_and(|offset| offset < file.st_size as u64) {
+        crate::doubt::note(&format!(
+            "has a restored filter that has written less to {} than before its failure, so that file's end is left over",
+            show(&path_of(fd))
+        ));
     }
 }
 
