@@ -12,10 +12,15 @@ enum Binding {
     F08,
 }
 
+/// rustc optimizes a module on one core, so the entry points are dealt out among many.
+const CALLS_PER_MODULE: usize = 16;
+
 pub fn rust(sections: &[Section]) -> String {
     let (mut text, mut bodies) = (String::new(), Vec::new());
-    for section in sections {
-        for call in &section.calls {
+    let calls = sections.iter().flat_map(|section| section.calls.iter().map(|call| (call, &section.home)));
+    for (index, calls) in Vec::from_iter(calls).chunks(CALLS_PER_MODULE).enumerate() {
+        emit!(text, "use part_{index}::*; mod part_{index} {{ use super::*;");
+        for &(call, home) in calls {
             let classic = call.width == Width::Classic;
             for (binding, present) in [
                 (Binding::C, call.in_c),
@@ -23,12 +28,13 @@ pub fn rust(sections: &[Section]) -> String {
                 (Binding::F08, call.in_f08),
             ] {
                 if present {
-                    let entry = Entry { call, home: &section.home, binding };
+                    let entry = Entry { call, home, binding };
                     entry.write(&mut text);
                     bodies.push(entry.symbols());
                 }
             }
         }
+        emit!(text, "}}");
     }
     write_unwrapped(&mut text, &bodies);
     text
@@ -72,7 +78,10 @@ fn export_with(
     let inputs: Vec<_> = inputs.iter().map(|(name, rust)| format!("{name}: {rust}")).collect();
     let (signature, names) = (format!("({}) -> {output}", inputs.join(", ")), names.join(", "));
     let shared = format!("body_of_{}", symbols[0]);
-    emit!(text, "#[inline(never)] unsafe extern \"C\" fn {shared}{signature} {{ unsafe {{ {body} }} }}");
+    emit!(
+        text,
+        "#[inline(never)] pub(super) unsafe extern \"C\" fn {shared}{signature} {{ unsafe {{ {body} }} }}"
+    );
     for symbol in symbols {
         // It takes any further arguments, which only a layer reads. Those in integer registers are passed on.
         let (signature, wrapped, passed) = match symbol.as_str() {
