@@ -1,4 +1,5 @@
 # make                      build, and lay the result out in $(BUILD) as it would be installed
+# make dev                  the same, incrementally, for a quick turn after each edit
 # make install PREFIX=DIR   the same layout in DIR
 # make dist                 a relocatable tarball and a Python wheel, in dist/
 # make demo                 run the coastal model, kill a machine, and check the answer
@@ -16,14 +17,18 @@ export CARGO CARGO_TARGET_DIR
 
 RELEASE := $(CARGO_TARGET_DIR)/release
 
-.PHONY: all release install dist options packages demo check test dependencies advisories cargo-deny clean
+.PHONY: all dev release install dist options packages demo check test dependencies advisories cargo-deny clean
 .NOTPARALLEL:
 
 all: release
 	@scripts/stage "$(RELEASE)" "$(BUILD)"
 
+# Incremental code is split up differently, so measure and ship only what `make` builds.
+dev:
+	@CARGO_PROFILE_RELEASE_INCREMENTAL=true $(MAKE) --no-print-directory all
+
 release:
-	$(CARGO) build --release -p regrow-cli -p regrow-mpi
+	$(CARGO) build --release
 
 install: release
 	@scripts/stage "$(RELEASE)" "$(DESTDIR)$(PREFIX)"
