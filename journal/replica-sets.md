@@ -43,3 +43,32 @@ and 2, the small racks are in every set and carry more.
 
 Voters are spread round-robin over racks too, but their number stays 2k-1. So with racks of 10, 1 and 1 at k = 3,
 three of five voters share a rack, and losing it halts the job. Fewer voters would not survive k-1 failures.
+
+## Racks that nobody has named
+
+**Problem.** Without a topology each machine was a rack of its own, and the line was the racks' names in alphabetical order. So a group was nine neighbours, and the
+first voters were the first five machines. An independent test lost three neighbours of 15 machines, which halted the job, while three that lay apart did not. Four nodes in one chassis are common.
+
+| Option | Outcome |
+|---|---|
+| Give presumed names to stretches of the list, and treat those as racks | not built. Carried receipts would travel until they had left a stretch, which [costs bytes](carrying.md#bytes), and `status`, `drain` and `kill --rack` would show racks that nobody had named |
+| Order machines by their names | not built. It would place newcomers too, but a hosts file's order is the user's own statement |
+| Deal the list into the groups like cards, rack after rack | **chosen.** One rule serves named racks, unnamed ones, and a cluster under one switch |
+
+With n machines and sets of nine there are n/9 groups, so the members of a set are n/9 apart, and a stretch of twice that has at most two. A group that is larger than a set is a ring,
+of which a set takes evenly spaced members. The first voters are n/5 apart.
+
+| Machines | 14 | 18 | 26 | 40 | 64 | 130 |
+|---|--:|--:|--:|--:|--:|--:|
+| Neighbours that can be lost at once, anywhere in the list | 3 | 4 | 4 | 8 | 14 | 28 |
+| The same after 84 losses and returns | | | | 4 | | 14 |
+
+    cargo test -p regrow-control --test rules places::
+
+A repair keeps any k members out of one stretch of n/9 machines, or of four, even if that takes a machine with more load. At first it only chose newcomers so. But when 20 machines lost a chassis, the 16 that were left
+had no such choice, and the crowded sets stayed after the four had returned, so a second chassis halted the job. Crowding is now a flaw that every later repair mends.
+A machine that returns under its name has its old place, and one with a new name is near none.
+Places choose only among candidates for a vote, and never oust a voter: nearness is not transitive, so a greedy choice might then never settle.
+
+**What is left.** Under 18 machines a set has over half of them, and a chassis halts the job. Narrower sets would mend that, for a quarter more bytes in the stores.
+A carried receipt still counts as safe on three machines of one unnamed chassis. So a job that loses one waits `--wait-for-machines` before it replaces them, and halts if a replay then lacks a clock reading that its messages depended on.

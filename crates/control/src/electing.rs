@@ -34,8 +34,16 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
     if candidates.iter().filter(|it| is_promising(it)).count() >= ledger.voters().wanted {
         candidates.retain(is_promising);
     }
-    candidates
-        .sort_by_key(|(voter, _)| (*voter != group.id(), !voters.contains(voter), !learners.contains(voter)));
+    // Places only choose among newcomers. If they could oust a member, the group might never settle.
+    let machine = |voter: &VoterId| ledger.voters().machine(*voter);
+    let staying_members = Vec::from_iter(
+        voters.iter().chain(learners).filter_map(machine).filter(|&id| !ledger.roster().is_leaving(id)),
+    );
+    candidates.sort_by_cached_key(|(voter, _)| {
+        let newcomer = machine(voter).filter(|id| !staying_members.contains(id));
+        let near = newcomer.map_or(0, |id| ledger.places().near(id, staying_members.iter().copied()));
+        (*voter != group.id(), !voters.contains(voter), !learners.contains(voter), near)
+    });
     let wanted = spread(candidates, ledger.voters().wanted);
 
     if let Some(&needless) = learners.iter().find(|learner| !wanted.contains(learner)) {

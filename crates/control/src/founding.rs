@@ -18,7 +18,7 @@
 
 use crate::electing::spread;
 use crate::message::Peer;
-use crate::rules::{VoterId, voters_for};
+use crate::rules::{VoterId, evenly_spaced_first, voters_for};
 use crate::{Berth, Config, Founder, deal_ranks, pace};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Machine;
@@ -47,7 +47,8 @@ struct Vote {
 
 /// No job starts without most of these in their first life.
 pub fn first_voters(founders: &[Founder], k: usize) -> Vec<&Founder> {
-    spread(founders.iter().map(|founder| (founder, founder.rack.as_str())).collect(), voters_for(k))
+    let candidates = evenly_spaced_first(founders, voters_for(k));
+    spread(candidates.map(|founder| (founder, founder.rack.as_str())).collect(), voters_for(k))
 }
 
 impl Founding {

@@ -124,7 +124,7 @@ fn lose_a_rack(options: &str) {
 
 #[test]
 #[should_panic(expected = "the loss of the rack has halted the job")]
-fn known_issue_a_job_survives_the_loss_of_a_rack_that_is_not_named() {
+fn known_issue_a_small_job_survives_the_loss_of_a_rack_that_is_not_named() {
     lose_a_rack("--machines 9");
 }
 

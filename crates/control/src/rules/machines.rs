@@ -1,6 +1,7 @@
 //! Machines come and go: the start, joining, and the verdict on silence.
 
 use super::balancing::FAILURE_COMES_FIRST;
+use super::places::Places;
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use super::{Berth, Ledger, Silence, partners};
@@ -24,7 +25,10 @@ impl Ledger {
             }
         }
         self.lineage = self.seats.first().copied();
-        self.seats = partners::interleave(&self.roster, &self.seats);
+        let width = self.copies.widest_set(self.k);
+        self.places = Arc::new(Places::new(berths.iter().map(|it| Some(it.machine.as_ref()?.0)), width));
+        let listed = std::mem::take(&mut self.seats);
+        self.seats = partners::interleave(&self.roster, &listed);
         for berth in &absent {
             let (machine, reason) = (berth.name.clone(), "it never started".into());
             self.record(What::MachineLost { machine, rack: String::new(), reason, silent_ms: 0 });
@@ -62,7 +66,7 @@ impl Ledger {
             exit: None,
         };
         Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
-        self.partners = partners::found(self.copies.widest_set(self.k), &self.seats);
+        self.partners = partners::found(width, &self.roster, &listed);
         let blocks = berths
             .iter()
             .filter(|berth| !berth.ranks.is_empty())
@@ -105,6 +109,9 @@ impl Ledger {
         let predecessors = self.namesakes(machine).collect();
         self.revise();
         self.mark_lost(&predecessors, "a new daemon has taken its place", 0);
+        for (&earlier, _) in self.roster.machines.iter().filter(|(_, it)| it.name == machine.name) {
+            Arc::make_mut(&mut self.places).inherit(id, earlier);
+        }
         self.admit(id, machine, None, born);
         self.begin_probation(id);
         self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
@@ -239,6 +246,7 @@ impl Ledger {
             self.k,
             self.copies.widest_set(self.k),
             &self.roster,
+            &self.places,
             &self.doubted(),
             &mut self.partners,
         );
@@ -276,10 +284,15 @@ impl Ledger {
             }
             Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).pop_front();
             self.machines_mut().remove(&oldest);
+            Arc::make_mut(&mut self.places).forget(oldest);
             if self.roster.orders.drains.contains_key(&oldest) {
                 self.orders_mut().drains.remove(&oldest);
             }
         }
+    }
+
+    pub(crate) fn places(&self) -> &Places {
+        &self.places
     }
 
     pub(crate) fn live(&self) -> impl Iterator<Item = (MachineId, &Machine)> {

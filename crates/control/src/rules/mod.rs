@@ -13,6 +13,7 @@ mod links;
 mod machines;
 mod orders;
 mod partners;
+mod places;
 mod placing;
 mod ranks;
 mod rehearsing;
@@ -27,6 +28,7 @@ mod sweeps;
 use crate::{Event, JobState, What};
 use balancing::Balancing;
 use links::Links;
+use places::Places;
 use ranks::RankNotes;
 use regrow_protocol::roster::{End, Finish, Machine, Proposal, Roster, Shortage};
 use regrow_protocol::{Copies, IncarnationId, MachineId, Rank};
@@ -40,6 +42,7 @@ pub use archives::{LEAST_ARCHIVES_KEPT, Past, STOPPED};
 pub use balancing::USUAL_CALM;
 pub use crashes::MOST_FAULTS;
 pub(crate) use links::REVIEW_EVERY;
+pub(crate) use places::evenly_spaced_first;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list, name_ranks};
 pub(crate) use seats::{VoterId, Voters, voters_for};
 
@@ -112,6 +115,7 @@ pub struct Ledger {
     roster: Arc<Roster>,
     /// The set that each live machine's ranks write to.
     partners: BTreeMap<MachineId, Arc<[MachineId]>>,
+    places: Arc<Places>,
     /// The live machines, by their places in the tree that spreads decisions.
     seats: Vec<MachineId>,
     voters: Voters,
@@ -158,6 +162,7 @@ impl Ledger {
             lineage: None,
             roster: Arc::default(),
             partners: BTreeMap::new(),
+            places: Arc::default(),
             seats: Vec::new(),
             voters: Voters::new(k),
             suspects: Arc::default(),

@@ -1,8 +1,11 @@
 //! Each machine's replica set: itself, then its partners in order of preference.
 //!
-//! At the start the machines form disjoint groups, each as wide as a set, that cut across racks, because few distinct
-//! sets lose least to random failures. After that a set changes only when it must, and keeps what it can.
+//! At the start the machines form disjoint groups, each about as wide as a set, because few distinct sets lose least to
+//! random failures. They are dealt into those like cards, rack after rack, so each group cuts across the racks, and its
+//! members are far apart in [the job's list](super::places). After that a set changes only when it must, and keeps what
+//! it can.
 
+use super::places::Places;
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::{ENOUGH_RACKS, MOST_LOAD, Roster};
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +13,21 @@ use std::sync::Arc;
 
 pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
 
+/// The machines of each rack, in the order given. So are the racks, by their first machines.
+fn by_rack(roster: &Roster, machines: &[MachineId]) -> Vec<Vec<MachineId>> {
+    let (mut numbers, mut racks) = (BTreeMap::new(), Vec::new());
+    for &id in machines {
+        let rack = *numbers.entry(&roster.machines[&id].rack).or_insert(racks.len());
+        racks.resize(numbers.len(), Vec::new());
+        racks[rack].push(id);
+    }
+    racks
+}
+
 /// Spreads each rack evenly along a line, so that any short stretch has as many racks as it can.
 pub(super) fn interleave(roster: &Roster, machines: &[MachineId]) -> Vec<MachineId> {
-    let mut racks: BTreeMap<&str, Vec<MachineId>> = BTreeMap::new();
-    machines.iter().for_each(|&id| racks.entry(&roster.machines[&id].rack).or_default().push(id));
     let mut line = Vec::new();
-    for (rack, members) in racks.values().enumerate() {
+    for (rack, members) in by_rack(roster, machines).iter().enumerate() {
         let at = |i: usize| ((2 * i as u64 + 1) << 32) / members.len() as u64;
         line.extend(members.iter().enumerate().map(|(i, &id)| (at(i), rack, id)));
     }
@@ -23,18 +35,23 @@ pub(super) fn interleave(roster: &Roster, machines: &[MachineId]) -> Vec<Machine
     line.into_iter().map(|(.., id)| id).collect()
 }
 
-/// The first sets. Where racks are uneven, [`repair`] must still enforce their limits.
-pub(super) fn found(width: usize, line: &[MachineId]) -> Sets {
+/// The first sets, for the machines in the order of the job's list. Where racks are uneven, [`repair`] must still
+/// enforce their limits.
+pub(super) fn found(width: usize, roster: &Roster, list: &[MachineId]) -> Sets {
+    let (line, groups) = (by_rack(roster, list).concat(), (list.len() / width).max(1));
     let mut sets = Sets::new();
-    let mut rest = line;
-    while !rest.is_empty() {
-        // The last group takes the remainder and is used as a ring, which keeps the load even.
-        let (group, later) = rest.split_at(if rest.len() < 2 * width { rest.len() } else { width });
+    for first in 0..groups {
+        let group = Vec::from_iter(line.iter().copied().skip(first).step_by(groups));
+        let width = width.min(group.len());
+        // A group that is larger than a set is used as a ring, which keeps the load even.
         for (i, &owner) in group.iter().enumerate() {
-            let ring = group.iter().cycle().skip(i).take(width.min(group.len()));
-            sets.insert(owner, ring.copied().collect());
+            let mut places = Vec::from_iter((0..width).map(|j| (i + j * group.len() / width) % group.len()));
+            places.sort_unstable();
+            let mut set = interleave(roster, &Vec::from_iter(places.into_iter().map(|place| group[place])));
+            let own = set.iter().position(|&member| member == owner).expect("the first place is the owner's");
+            set.rotate_left(own);
+            sets.insert(owner, set.into());
         }
-        rest = later;
     }
     sets
 }
@@ -44,11 +61,12 @@ pub(super) fn repair(
     k: usize,
     widest: usize,
     roster: &Roster,
+    places: &Places,
     doubted: &BTreeSet<MachineId>,
     sets: &mut Sets,
 ) {
     sets.retain(|&owner, _| !roster.is_lost(owner) && !roster.is_leaving(owner));
-    let mut pool = Pool::new(k, widest, roster, doubted, sets);
+    let mut pool = Pool::new(k, widest, roster, places, doubted, sets);
     for owner in 0..pool.machines.len() {
         let id = pool.machines[owner].id;
         let old = sets.get(&id).map_or(&[][..], |set| set);
@@ -60,8 +78,9 @@ pub(super) fn repair(
     }
 }
 
-struct Pool {
+struct Pool<'a> {
     k: usize,
+    places: &'a Places,
     /// Sorted by id.
     machines: Vec<Candidate>,
     racks: usize,
@@ -79,8 +98,15 @@ struct Candidate {
     load: usize,
 }
 
-impl Pool {
-    fn new(k: usize, widest: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &Sets) -> Pool {
+impl<'a> Pool<'a> {
+    fn new(
+        k: usize,
+        widest: usize,
+        roster: &Roster,
+        places: &'a Places,
+        doubted: &BTreeSet<MachineId>,
+        sets: &Sets,
+    ) -> Pool<'a> {
         let mut numbers = BTreeMap::new();
         let mut sizes = Vec::new();
         let mut machines = Vec::new();
@@ -94,7 +120,7 @@ impl Pool {
         // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
         let rack_limit = if sizes.len() >= ENOUGH_RACKS && k > 1 { k - 1 } else { usize::MAX };
         let width = sizes.iter().map(|&size: &usize| size.min(rack_limit)).sum::<usize>().min(widest);
-        let mut pool = Pool { k, machines, racks: sizes.len(), rack_limit, width };
+        let mut pool = Pool { k, places, machines, racks: sizes.len(), rack_limit, width };
         for &member in sets.values().flat_map(|set| set.iter()) {
             if let Some(member) = pool.find(member) {
                 pool.machines[member].load += 1;
@@ -111,6 +137,11 @@ impl Pool {
         set.iter().filter(|&&member| self.machines[member].rack == self.machines[machine].rack).count()
     }
 
+    fn crowds(&self, set: &[usize], machine: usize) -> bool {
+        let id = |&member: &usize| self.machines[member].id;
+        self.places.crowds(self.k, id(&machine), set.iter().map(id))
+    }
+
     fn most_load(&self) -> usize {
         MOST_LOAD * self.width.max(2 * self.k - 1)
     }
@@ -121,6 +152,7 @@ impl Pool {
             && set.iter().skip(1).all(|&member| self.machines[member].load <= self.most_load())
             && set.iter().skip(1).all(|&member| self.machines[member].has_room)
             && set.iter().all(|&member| self.rack_mates(set, member) <= self.rack_limit)
+            && (1..set.len()).all(|i| !self.crowds(&set[..i], set[i]))
             && (0..self.k.min(set.len())).filter(is_first_of_rack).count() == self.k.min(self.racks)
     }
 
@@ -140,22 +172,24 @@ impl Pool {
         let (wants_new_rack, most_load) = (set.len() < self.k, self.most_load());
         // Without k stores that have room no checkpoint becomes durable, which is worse than any load.
         let needs_room = set.iter().filter(|&&member| self.machines[member].has_room).count() < self.k;
-        let cost = |machine: usize, old_place: usize, mates: usize| {
+        let cost = |machine: usize, old_place: usize, mates: usize, crowds: bool| {
             let Candidate { doubted, has_room, load, .. } = self.machines[machine];
-            let flaws = [needs_room && !has_room, load >= most_load, !has_room, wants_new_rack && mates > 0];
-            (u32::from_be_bytes(flaws.map(u8::from)), old_place, doubted, load, mates)
+            let flaws =
+                [needs_room && !has_room, load >= most_load, !has_room, wants_new_rack && mates > 0, crowds];
+            let flaws = flaws.into_iter().fold(0, |earlier, flaw| 2 * earlier + u32::from(flaw));
+            (flaws, old_place, doubted, load, mates)
         };
         let rate = |machine: usize, old_place: usize| {
             let mates = self.rack_mates(set, machine);
             let fits = mates < self.rack_limit && !set.contains(&machine);
-            fits.then(|| (cost(machine, old_place, mates), machine))
+            fits.then(|| (cost(machine, old_place, mates, self.crowds(set, machine)), machine))
         };
         let mut best = kept.iter().zip(0..).filter_map(|(&member, place)| rate(member, place)).min();
         // Every daemon does this for each set that a rack touches. So it passes over all that cannot win.
         if best.is_none_or(|((flaws, ..), _)| flaws > 0) {
             for machine in (set[0] + 1..self.machines.len()).chain(0..set[0]) {
                 let beats_best = |cost| best.is_none_or(|(least, _)| cost < least);
-                if beats_best(cost(machine, NEW, 0)) {
+                if beats_best(cost(machine, NEW, 0, false)) {
                     best = rate(machine, NEW).filter(|&(cost, _)| beats_best(cost)).or(best);
                 }
             }

@@ -82,7 +82,10 @@ impl<'a> Duties<'a> {
                         Some(other) => changed.swap(place, other),
                         None => changed[place] = taker,
                     }
-                    if self.is_as_spread(&changed, set) {
+                    let others = changed.iter().copied().filter(|&member| member != taker);
+                    let crowds =
+                        !set.contains(&taker) && self.ledger.places.crowds(self.ledger.k, taker, others);
+                    if !crowds && self.is_as_spread(&changed, set) {
                         (most, best) = (gain, Some((place, changed)));
                     }
                 }

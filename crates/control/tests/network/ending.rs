@@ -39,9 +39,9 @@ fn all_hear_of_the_finish_despite_loss_and_a_death_that_nobody_has_noticed() {
 #[test]
 fn losing_every_copy_halts_with_their_names() {
     let mut cluster = Cluster::new(0, 10, 1, 3).started();
-    [6, 7, 8].into_iter().for_each(|victim| cluster.kill(victim));
+    [5, 7, 9].into_iter().for_each(|victim| cluster.kill(victim));
     let end = end(&mut cluster, 65);
-    assert!(end.halted && end.code == 70 && end.report.contains("(m6, m7, m8)"), "{}", end.report);
+    assert!(end.halted && end.code == 70 && end.report.contains("(m5, m7, m9)"), "{}", end.report);
 }
 
 #[test]

@@ -186,8 +186,8 @@ fn a_machine_that_is_cut_off_either_way_or_paused_is_replaced_alone_and_learns_i
 fn the_job_waits_for_machines_that_hold_the_only_copies() {
     for_seeds(20, |seed| {
         let mut cluster = Cluster::new(seed, 10, 1, 3).started();
-        // The first five vote. Cutting off three of them takes the quorum too, from the rest.
-        cluster.isolate(if seed % 2 == 0 { &[6, 7, 8] } else { &[0, 1, 2, 3] });
+        // The even ones vote, and the odd ones are the other group. Cutting off three of them takes the quorum too, from the rest.
+        cluster.isolate(if seed % 2 == 0 { &[5, 7, 9] } else { &[0, 2, 4, 6] });
         let delay = cluster.random_time(SECOND);
         cluster.run(40 * SECOND + delay);
         assert_eq!(cluster.machines[0].view.state, JobState::Recovering);
@@ -224,9 +224,9 @@ fn eighty_four_losses_wear_nothing_away() {
 fn a_cut_that_heals_one_machine_at_a_time_loses_none_of_them() {
     for_seeds(10, |seed| {
         let mut cluster = Cluster::new(seed, 10, 1, 3).started();
-        cluster.isolate(&[6, 7, 8]);
+        cluster.isolate(&[5, 7, 9]);
         cluster.run(10 * SECOND);
-        for still_cut in [&[7, 8][..], &[8], &[]] {
+        for still_cut in [&[7, 9][..], &[9], &[]] {
             cluster.cuts.clear();
             cluster.isolate(still_cut);
             cluster.run(400 * MS);
@@ -270,6 +270,23 @@ fn a_machine_that_has_answered_now_and_then_is_still_lost_within_five_seconds_of
             until_lost(&mut cluster, &[victim], 5 * SECOND);
             cluster.until_whole();
             assert_eq!(cluster.lost(), [victim].into());
+        }
+    });
+}
+
+#[test]
+fn voters_stay_spread_along_the_list_as_they_are_replaced() {
+    for_seeds(5, |seed| {
+        let mut cluster = Cluster::new(seed, 40, 40, 3).started();
+        for _ in 0..10 {
+            let victim = cluster.leader();
+            cluster.kill(victim);
+            cluster.until_whole();
+            cluster.boot(victim);
+            cluster.until_whole();
+            let mut voters = cluster.voters();
+            voters.sort_unstable();
+            assert!(voters.windows(3).all(|three| three[2] - three[0] >= 8), "{voters:?}");
         }
     });
 }

@@ -2,36 +2,38 @@
 
 use super::*;
 
+// Ten machines form two groups, of the even and the odd.
+
 #[test]
 fn machines_that_hold_the_only_copies_are_waited_for() {
     let mut job = Job::on(10);
     let before = job.0.roster().clone();
-    job.silence([0, 1, 2]);
+    job.silence([0, 2, 4]);
     assert_eq!((job.0.roster(), job.0.state(), job.can_lose()), (&before, JobState::Recovering, 0));
     job.silence([]);
     assert_eq!((job.0.roster(), job.0.state(), job.can_lose()), (&before, JobState::Running, 2));
 
-    job.silence([0, 1, 2]).give_up();
-    job.assert_halted(&["ranks 0, 1, 2, 3, 4, 5 cannot be recovered", "(m0, m1, m2)", "No wrong result"]);
+    job.silence([0, 2, 4]).give_up();
+    job.assert_halted(&["ranks 0, 1, 4, 5, 8, 9 cannot be recovered", "(m0, m2, m4)", "No wrong result"]);
 }
 
 #[test]
 fn no_verdict_counts_on_a_suspect() {
     let mut job = Job::on(10);
-    job.decide(Command::Silence(Silence { suspects: ids([1, 2]), ..Silence::overdue(ids([0])) }));
+    job.decide(Command::Silence(Silence { suspects: ids([2, 4]), ..Silence::overdue(ids([0])) }));
     assert!(!job.0.roster().is_lost(MachineId(0)));
-    job.decide(Command::Silence(Silence { suspects: ids([1]), ..Silence::overdue(ids([0])) }));
+    job.decide(Command::Silence(Silence { suspects: ids([2]), ..Silence::overdue(ids([0])) }));
     assert!(job.0.roster().is_lost(MachineId(0)));
-    assert!(![job.rank(0).machine, job.rank(1).machine].contains(&MachineId(1)));
+    assert!(![job.rank(0).machine, job.rank(1).machine].contains(&MachineId(2)));
 }
 
 #[test]
 fn a_third_loss_waits_until_the_first_two_are_repaired() {
     let mut job = Job::on(10);
-    job.silence([0, 1]).silence([2]);
-    assert!(!job.0.roster().is_lost(MachineId(2)));
-    job.repair().silence([2]);
-    assert!(job.0.roster().is_lost(MachineId(2)));
+    job.silence([0, 2]).silence([4]);
+    assert!(!job.0.roster().is_lost(MachineId(4)));
+    job.repair().silence([4]);
+    assert!(job.0.roster().is_lost(MachineId(4)));
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod balancing;
 mod copies;
 mod losses;
 mod orders;
+mod places;
 mod placing;
 mod ranks;
 mod rounds;

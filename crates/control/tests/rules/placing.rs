@@ -23,9 +23,13 @@ fn a_lost_machines_ranks_move_to_a_spare_and_nobody_else_restarts() {
         let Placement { machine, incarnation, recovering, sets, .. } = job.rank(rank);
         let expected = if rank / 2 == 1 { (10, 1, true) } else { (u64::from(rank / 2), 0, false) };
         assert_eq!((machine.0, *incarnation, *recovering), expected);
-        assert_eq!(sets.len(), if rank < 10 { 2 } else { 1 }, "only the lost machine's group changes");
+        assert_eq!(
+            sets.len(),
+            if rank / 2 % 2 == 1 { 2 } else { 1 },
+            "only the lost machine's group changes"
+        );
     }
-    assert_eq!(job.set(0), [0, 2, 3, 4, 10]);
+    assert_eq!(job.set(6), [3, 5, 7, 9, 10]);
     assert_eq!((job.0.state(), job.can_lose()), (JobState::Recovering, 1));
 
     job.repair();

@@ -1,0 +1,72 @@
+//! Each machine's place in the job's list of machines.
+//!
+//! Machines that are listed together are often built together, in one chassis or on one power supply, whether or not
+//! anybody has named their racks. So replicas and voters are chosen far apart in that list.
+
+use regrow_protocol::MachineId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The usual number of machines in one chassis.
+const CHASSIS: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Places {
+    /// A machine that has joined under a new name has none, and is near no other.
+    of: BTreeMap<MachineId, u32>,
+    /// Machines whose places differ by less are near each other.
+    reach: u32,
+}
+
+impl Places {
+    /// `list` has `None` for a machine that never came. Sets have up to `width` members.
+    pub(super) fn new(list: impl ExactSizeIterator<Item = Option<MachineId>>, width: usize) -> Places {
+        // Where there is only one group, every set has most machines, and there is nothing to choose.
+        let groups = list.len() / width;
+        let reach = if groups > 1 { groups.max(CHASSIS) as u32 } else { 0 };
+        Places { of: list.zip(0..).filter_map(|(id, place)| Some((id?, place))).collect(), reach }
+    }
+
+    /// A machine that has come back is where it was.
+    pub(super) fn inherit(&mut self, heir: MachineId, from: MachineId) {
+        self.of.extend(self.of(from).map(|place| (heir, place)));
+    }
+
+    pub(super) fn forget(&mut self, machine: MachineId) {
+        self.of.remove(&machine);
+    }
+
+    fn of(&self, machine: MachineId) -> Option<u32> {
+        self.of.get(&machine).copied()
+    }
+
+    /// The places of those `others` that are near `place`.
+    fn around(&self, place: u32, others: impl IntoIterator<Item = MachineId>) -> impl Iterator<Item = u32> {
+        let places = others.into_iter().filter_map(|other| self.of(other));
+        places.filter(move |other| other.abs_diff(place) < self.reach)
+    }
+
+    /// How many of `others` are near `machine`.
+    pub fn near(&self, machine: MachineId, others: impl IntoIterator<Item = MachineId>) -> usize {
+        self.of(machine).map_or(0, |place| self.around(place, others).count())
+    }
+
+    /// Whether `machine` and k-1 of `others` are all near each other, and so may fail at once.
+    pub(super) fn crowds(
+        &self,
+        k: usize,
+        machine: MachineId,
+        others: impl IntoIterator<Item = MachineId>,
+    ) -> bool {
+        let Some(place) = self.of(machine).filter(|_| k > 1) else { return false };
+        let mut places = Vec::from_iter(self.around(place, others).chain([place]));
+        places.sort_unstable();
+        places.windows(k).any(|some| some[k - 1] - some[0] < self.reach)
+    }
+}
+
+/// The list in another order, whose first `wanted` items are evenly spaced along it.
+pub(crate) fn evenly_spaced_first<T>(list: &[T], wanted: usize) -> impl Iterator<Item = &T> {
+    let stride = (list.len() / wanted).max(1);
+    (0..stride).flat_map(move |first| list.iter().skip(first).step_by(stride))
+}
