@@ -56,9 +56,9 @@ first voters were the first five machines. An independent test lost three neighb
 | Deal the list into the groups like cards, rack after rack | **chosen.** One rule serves named racks, unnamed ones, and a cluster under one switch |
 
 With n machines and sets of nine there are n/9 groups, so the members of a set are n/9 apart, and a stretch of twice that has at most two. A group that is larger than a set is a ring,
-of which a set takes evenly spaced members. The first voters are n/5 apart.
+of which a set takes evenly spaced members. The first voters are n/5 apart, from 15 machines on.
 
-| Machines | 14 | 18 | 26 | 40 | 64 | 130 |
+| Machines | 15 | 18 | 26 | 40 | 64 | 130 |
 |---|--:|--:|--:|--:|--:|--:|
 | Neighbours that can be lost at once, anywhere in the list | 3 | 4 | 4 | 8 | 14 | 28 |
 | The same after 84 losses and returns | | | | 4 | | 14 |

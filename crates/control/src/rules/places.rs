@@ -67,6 +67,7 @@ impl Places {
 
 /// The list in another order, whose first `wanted` items are evenly spaced along it.
 pub(crate) fn evenly_spaced_first<T>(list: &[T], wanted: usize) -> impl Iterator<Item = &T> {
-    let stride = (list.len() / wanted).max(1);
+    // In a short list the sets cannot do without a stretch either.
+    let stride = if list.len() < 3 * wanted { 1 } else { list.len() / wanted };
     (0..stride).flat_map(move |first| list.iter().skip(first).step_by(stride))
 }

@@ -186,8 +186,8 @@ fn a_machine_that_is_cut_off_either_way_or_paused_is_replaced_alone_and_learns_i
 fn the_job_waits_for_machines_that_hold_the_only_copies() {
     for_seeds(20, |seed| {
         let mut cluster = Cluster::new(seed, 10, 1, 3).started();
-        // The even ones vote, and the odd ones are the other group. Cutting off three of them takes the quorum too, from the rest.
-        cluster.isolate(if seed % 2 == 0 { &[5, 7, 9] } else { &[0, 2, 4, 6] });
+        // The odd ones are one group, and the first five vote. Cutting off three of them takes the quorum too, from the rest.
+        cluster.isolate(if seed % 2 == 0 { &[5, 7, 9] } else { &[0, 1, 2, 3] });
         let delay = cluster.random_time(SECOND);
         cluster.run(40 * SECOND + delay);
         assert_eq!(cluster.machines[0].view.state, JobState::Recovering);

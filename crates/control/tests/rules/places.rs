@@ -23,7 +23,7 @@ fn fatal_stretches(job: &Job, machines: u64, length: u64) -> Vec<u64> {
 
 #[test]
 fn a_job_with_no_racks_named_survives_any_stretch_of_its_list() {
-    for (machines, length) in [(14, 3), (18, 4), (26, 4), (40, 8), (64, 14), (130, 28)] {
+    for (machines, length) in [(15, 3), (18, 4), (26, 4), (40, 8), (64, 14), (130, 28)] {
         assert_eq!(fatal_stretches(&unnamed(machines), machines, length), [], "of {machines}");
     }
 }
