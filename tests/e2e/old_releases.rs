@@ -101,3 +101,8 @@ fn every_command_works_on_a_job_of_format_3_after_an_upgrade() {
 fn every_command_works_on_a_job_of_format_4_after_an_upgrade() {
     upgrade_during_a_job_of("917f4ba3", 4);
 }
+
+#[test]
+fn every_command_works_on_a_job_of_format_5_after_an_upgrade() {
+    upgrade_during_a_job_of("f203bcb8", 5);
+}
