@@ -1,7 +1,8 @@
 //! `regrow kill`: the job finds out for itself, recovers, and says that it was a rehearsal.
 
-use regrow_tests::{Job, Process, Program};
+use regrow_tests::{Job, Process, Program, succeed};
 use rustix::process::Signal;
+use std::process::Command;
 use std::time::Duration;
 
 #[test]
@@ -146,17 +147,39 @@ fn the_verdict_on_a_checkpoint_outlasts_a_restart_and_reaches_a_resume() {
     );
 }
 
-/// A known issue. Nothing of the job is left on such a machine.
+/// Nothing of the job is left on such a machine, as after a power cut, and the next job draws another name for its store.
 #[test]
-#[should_panic(expected = "checkpoints are left")]
-fn known_issue_a_store_is_cleared_though_all_processes_of_its_machine_were_killed() {
-    let mut job = Job::init(STORING, &Program::new("orphans.c", "0"));
-    job.start_nodes(5).attach().wait_for_checkpoints(1);
-    let store = job.path("store/m2");
-    let count = || std::fs::read_dir(&store).map_or(0, Iterator::count);
-    job.wait("a copy on m2", |_| (count() > 0).then_some(()));
+fn the_next_job_clears_a_store_whose_processes_were_all_killed_and_none_that_is_in_use() {
+    let above = tempfile::tempdir().unwrap();
+    let start = |name: &str| {
+        let mut job = Job::init(STORING, &Program::new("orphans.c", "0"));
+        let store = format!("--store {}", above.path().join(name).display());
+        (0..5).for_each(|number| _ = job.start_node(&format!("m{number}"), &store));
+        job.attach().wait_for_checkpoints(1);
+        job
+    };
+    let [dead, locked, users] =
+        ["regrow-store-AAAAAAAA/m2", "regrow-store-AAAAAAAA/live", "regrow-results/m2"]
+            .map(|path| above.path().join(path));
+    let count = |store| std::fs::read_dir(store).map_or(0, Iterator::count);
+    let mut job = start("regrow-store-AAAAAAAA");
+    job.wait("a copy on m2", |_| (count(&dead) > 0).then_some(()));
     job.kill_machines(&["m2"]).wait_for_recovery();
     job.tell("enough");
-    let _outcome = job.finish_with(0);
-    assert_eq!(count(), 0, "checkpoints are left");
+    drop(job.finish_with(0));
+    let left = count(&dead);
+    assert!(left > 0);
+
+    // None has changed for a day. One is locked as by a daemon, and one has a name that the user has chosen.
+    std::fs::create_dir(users.parent().unwrap()).unwrap();
+    [&locked, &users].into_iter().for_each(|to| _ = succeed(Command::new("cp").arg("-a").args([&dead, to])));
+    let lock = std::fs::File::open(&locked).unwrap();
+    lock.lock().unwrap();
+    succeed(Command::new("touch").args(["-d", "yesterday"]).args([&dead, &locked, &users]));
+
+    let mut next = start("regrow-store-BBBBBBBB");
+    next.wait("the dead store to go", |_| (!dead.exists()).then_some(()));
+    next.tell("enough");
+    let _outcome = next.finish_with(0);
+    assert_eq!([count(&locked), count(&users)], [left; 2]);
 }

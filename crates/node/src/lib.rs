@@ -16,6 +16,7 @@
 //! | watchdog | ends the daemon if the event loop is stuck |
 #![deny(unsafe_code)]
 
+mod abandoned_stores;
 mod archivist;
 mod binding;
 mod blocking;

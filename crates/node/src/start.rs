@@ -108,6 +108,9 @@ pub fn start(
         notify_of_vault(Notice::of_vault(event, me, &directory, patience))
     })
     .map_err(StartError::Store)?;
+    if let Some(stores) = store.parent().map(PathBuf::from) {
+        crate::blocking::spawn("old-stores", move |it| crate::abandoned_stores::clear_beside(&stores, it))?;
+    }
     if description.protection {
         let (notify, place) = (notify.clone(), store.display().to_string());
         vault.watch_room(move |trouble| notify(Notice::Store(trouble.map(|it| format!("{place}: {it}")))))?;
