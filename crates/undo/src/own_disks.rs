@@ -580,6 +580,11 @@ impl Lists {
             && !self.stays.is_empty()
     }
 
+    /// Whether the group's ranks have arrived on several computers in this leg, and stay there.
+    pub fn is_group_parted(&self) -> bool {
+        self.stays.values().any(|stay| stay.leg == self.viewer.leg && stay.host != self.viewer.host)
+    }
+
     /// An unproven name that the group may have left behind, or met. A computer that `is_users` keeps them through a reboot.
     pub fn unproven_after_move(&self, is_users: bool) -> Option<&[u8]> {
         let places = self.computers.iter().map(|(host, name)| if is_users { name } else { host });

@@ -68,6 +68,7 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     if let Err(errno) = patiently(|_| super::nfs::refresh_for(call)).and_then(|()| patiently(announce)) {
         crate::script::halt_by(&board, &complaint(errno));
     }
+    super::parted::note_handlers_call(call);
     HAS_NEWS.store(true, SeqCst);
     IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
     others::prepare(&board, call).or_else(|| {

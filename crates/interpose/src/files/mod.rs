@@ -55,6 +55,7 @@ pub mod nfs;
 mod open;
 mod overwrites;
 mod own_disk;
+mod parted;
 mod paths;
 pub mod pinned;
 mod read;

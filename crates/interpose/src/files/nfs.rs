@@ -83,6 +83,9 @@ pub fn note_stores(call: Syscall) {
     {
         let _ = mark_of_stores(file)
             .and_then(|mark| rustix::fs::mknodat(CWD, mark, FileType::RegularFile, Mode::RUSR, 0));
+        if let Ok(status) = rustix::fs::fstat(file) {
+            super::parted::note_mapping(&super::path_of(call.int(4)), status.st_ino);
+        }
     }
 }
 
