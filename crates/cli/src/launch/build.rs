@@ -1,7 +1,7 @@
 //! A job runs the build that it began with: of its program, of the program's libraries, and of Regrow.
 
 use crate::rights;
-use crate::words::{Result, refusal};
+use crate::words::{Result, refusal, say};
 use regrow_job::{Error, JobDir};
 use std::ffi::OsStr;
 use std::os::unix::process::CommandExt;
@@ -10,16 +10,34 @@ use std::process::Command;
 
 /// Returns only if this is the `regrow` that made the job in `path`. Otherwise that one takes over the command.
 pub fn become_regrow_of(path: &Path) -> Result<()> {
+    hand_over(path, |_| ())
+}
+
+/// The same, with a word to the user, who may believe that an upgrade has mended the job.
+pub fn become_regrow_of_aloud(path: &Path) -> Result<()> {
+    hand_over(path, |command| {
+        let version = Command::new(command).arg("--version").output().map(|it| it.stdout).unwrap_or_default();
+        say(format_args!(
+            "the job goes on with the build that started it ({}), and not with this one. No later fix reaches it",
+            String::from_utf8_lossy(&version).trim()
+        ));
+    })
+}
+
+fn hand_over(path: &Path, announce: impl FnOnce(&Path)) -> Result<()> {
     let Some(checked) = JobDir::checked(path)? else { return Ok(()) };
     let job = std::path::absolute(path).unwrap_or_default();
     let named = |text: &str| text.replace(&*checked.path().to_string_lossy(), &job.to_string_lossy());
     let other = regrow_node::other_command(JobDir::code_in(&checked.path()));
     let cause = match other.and_then(|it| it.map(|command| checked.pass_on().map(|()| command)).transpose()) {
         Ok(None) => return Ok(()),
-        Ok(Some(command)) => Command::new(&command)
-            .arg0(named(&command.to_string_lossy()))
-            .args(std::env::args_os().skip(1))
-            .exec(),
+        Ok(Some(command)) => {
+            announce(&command);
+            Command::new(&command)
+                .arg0(named(&command.to_string_lossy()))
+                .args(std::env::args_os().skip(1))
+                .exec()
+        }
         Err(cause) => cause,
     };
     let cause = named(&cause.to_string());

@@ -55,10 +55,10 @@ struct Plan {
 }
 
 pub fn resume(options: &ResumeOptions) -> Result<i32> {
-    build::become_regrow_of(&options.job)?;
     if options.check {
-        return check(options);
+        return build::become_regrow_of(&options.job).and_then(|()| check(options));
     }
+    build::become_regrow_of_aloud(&options.job)?;
     let path = options.job.display();
     let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
     let lock = lock.ok_or_else(|| {
