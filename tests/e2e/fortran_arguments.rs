@@ -121,11 +121,22 @@ fn known_issue_a_section_of_components_from_gfortran_outlasts_the_call() {
     assert_right("!gfortran", &COMPONENTS);
 }
 
-/// A known issue. Before version 12 the copy looks like any array that is counted from zero, to all but `mpifort`.
+/// Its stdout under MPICH, and under Regrow.
+fn printed_under_both(compiler: &str, source: &str) -> [String; 2] {
+    let (scratch, source) = (tempdir().unwrap(), repository().join("tests/programs").join(source));
+    let program = Program { path: build(compiler, &source, &scratch), args: String::new() };
+    [program.answer(1).trim().into(), Job::run("-n 1", &program).finish().stdout.trim().into()]
+}
+
+/// Before version 12 the copy looks like any array that is counted from zero, to all but `mpifort`.
 #[test]
-#[should_panic(expected = "ERROR STOP 3")]
-fn known_issue_a_section_of_components_from_gfortran_11_has_its_own_address() {
-    assert_right("!mpifort.mpich -fc=gfortran-11", &["address"]);
+fn gfortran_11_loses_a_receive_into_a_section_of_components_as_under_mpich() {
+    assert_eq!(printed_under_both("!mpifort.mpich -fc=gfortran-11", "lost_section.f90"), ["F F"; 2]);
+}
+
+#[test]
+fn a_span_that_gfortran_13_leaves_unset_sends_other_elements_as_under_mpich() {
+    assert_eq!(printed_under_both("!mpifort.mpich", "unset_span.f90"), ["1 5 9 13"; 2]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod absent;
 mod archives;
+mod assumptions;
 mod batch;
 mod between_legs;
 mod binding;

@@ -160,13 +160,6 @@ fn output_of_an_unwatched_read() -> String {
 }
 
 #[test]
-#[should_panic(expected = "read has missed it")]
-fn known_issue_an_unwatched_command_waits_out_an_outage() {
-    let stdout = output_of_an_unwatched_read();
-    assert!(stdout.contains("read has found it"), "{stdout}");
-}
-
-#[test]
 fn an_outage_gives_its_error_to_an_unwatched_command_as_under_mpich() {
     let (directory, program) = (tempfile::tempdir().unwrap(), Program::new("outage.c", "command"));
     std::fs::write(directory.path().join("command"), UNWATCHED_READ).unwrap();

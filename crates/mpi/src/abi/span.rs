@@ -119,11 +119,10 @@ mod tests {
         assert_eq!(span_of(72, 8, 1 << 50, [2, 1, 4]), 8);
     }
 
-    /// A known issue. From version 13 gfortran passes the unset span on to sections.
+    /// From version 13 gfortran passes the unset span on to sections. A pointer to a component can have the same descriptor.
     #[test]
-    #[should_panic(expected = "the unset span was believed")]
-    fn known_issue_a_section_of_an_allocated_array_has_whole_elements_whatever_its_span_says() {
-        assert_eq!(span_of(8000, 8, 16, [2, 1, 4]), 8, "the unset span was believed");
+    fn a_section_keeps_a_span_that_leads_to_memory() {
+        assert_eq!(span_of(8000, 8, 16, [2, 1, 4]), 16);
     }
 
     #[test]

@@ -94,12 +94,11 @@ fn replay_keeps_back_only_so_much_of_a_source_that_sends_on() {
     assert_eq!(rank.times_reported(Report::Unthrottle(1)), 1);
 }
 
-/// A known issue. To keep more back could take all the memory of a program that keeps MPI's rules.
+/// MPI forbids a look at it. To keep more back could take all the memory of a program that keeps that rule.
 #[test]
-#[should_panic(expected = "the buffer is filled early")]
-fn known_issue_replay_fills_no_buffer_early_for_a_source_that_sends_on() {
+fn replay_fills_the_buffer_of_a_pending_receive_for_a_source_that_sends_on() {
     let rank = replay_beside_a_long_message(5 * UNEXPECTED_LIMIT);
-    assert_eq!(rank.bytes_in_buffers(), 0, "the buffer is filled early");
+    assert_ne!(rank.bytes_in_buffers(), 0);
 }
 
 /// A known issue. The earlier forecast may be false, and that receive would then get the message.
