@@ -78,6 +78,15 @@ threads in one process, with encrypted sockets on loopback and a roster of 4,096
 | A silent machine | 3.65 s | 3.58 s |
 | Healthy machines lost | 0 in 6 s | 0 in 32 s |
 
+## A leader whose daemon has started again
+
+With `--failure-timeout 60s` an independent test killed the leader, whose new daemon was up within a second, and the job stood still for 20 s. The voters give up on a leader at once only if its port
+refuses them, and the new daemon had taken that port. Its request to join went to the dead leader. So they waited for an election, which is a third of the timeout.
+
+A later daemon at a member's address already proves that member dead. Whoever hears such a greeting about the leader now tells the voters, and keeps the request until a leader takes it.
+The first voter that is left stands at once. It repeats the news first, since one that still follows the dead leader would refuse its vote. Shorter ticks were not tried: they would cost every job traffic.
+In the simulated network of `cargo test -p regrow-control --test network within_a_tick`, the old daemon is lost within one tick in all 40 runs.
+
 ## Limits
 
 - Gossip replaces neither end of one bad link between machines that others can reach. The data path reports such a link

@@ -197,13 +197,15 @@ impl Consensus {
         }
     }
 
-    /// If `voter` is the leader, stops waiting for it. Should it be alive, its next heartbeat undoes this.
-    pub fn give_up_on(&mut self, voter: VoterId) {
-        if self.node.raft.leader_id == voter && !self.is_leader() {
+    /// If `voter` is the leader, stops waiting for it, and says so. Should it be alive, its next heartbeat undoes this.
+    pub fn give_up_on(&mut self, voter: VoterId) -> bool {
+        let was_followed = self.node.raft.leader_id == voter && !self.is_leader();
+        if was_followed {
             self.node.raft.become_follower(self.term(), INVALID_ID);
             // The voters still stand a beat apart. Their ticks are not in step, so one tick could be no time.
             self.node.raft.election_elapsed = pace::ELECTION as usize - 1;
         }
+        was_followed
     }
 
     pub fn step(&mut self, RaftMessage(message): RaftMessage) {

@@ -104,6 +104,8 @@ pub(crate) enum Body {
 
     /// Tells a voter that the sender hears nobody. If its port refuses, that is a firewall's doing.
     Deaf,
+    /// Tells a voter that a new daemon has this member's port.
+    Superseded(MachineId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

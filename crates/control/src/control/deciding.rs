@@ -57,10 +57,35 @@ impl Control {
     pub fn propose(&mut self, now: Time, proposal: Proposal) {
         self.now = now;
         self.unsettled = true;
-        let command = Command::Propose(proposal);
+        self.keep_submitting(Command::Propose(proposal));
+    }
+
+    pub(super) fn keep_submitting(&mut self, command: Command) {
         if !self.agenda.own.contains(&command) {
             self.agenda.own.push(command);
             self.agenda.is_due = true;
+        }
+    }
+
+    /// The voters would wait a third of the failure timeout for a leader whose port does not refuse them.
+    pub(super) fn announce_death_of(&mut self, leader: MachineId) {
+        for voter in self.ledger().voting_machines() {
+            if voter != leader && voter != self.config.id {
+                self.send_to_member(voter, &Body::Superseded(leader));
+            }
+        }
+        self.depose(leader);
+    }
+
+    pub(super) fn depose(&mut self, dead: MachineId) {
+        let Some((voter, group)) = self.history.ledger.voters().id_of(dead).zip(self.consensus.as_mut())
+        else {
+            return;
+        };
+        if group.give_up_on(voter) && group.voters().iter().find(|&&it| it != voter) == Some(&group.id()) {
+            // Any that had not heard yet would refuse their votes.
+            self.announce_death_of(dead);
+            self.consensus.iter_mut().for_each(Consensus::campaign);
         }
     }
 

@@ -86,7 +86,15 @@ impl Control {
             // A member gets the start from its parent or a neighbour. The voters could not serve them all.
             self.send(from, &Body::UnderWay);
             if self.member(from.id).is_none() {
-                self.take_submission(vec![Command::Join { id: from.id, machine, born }], MOST_HOPS);
+                let dead = self.ledger().superseded_by(&machine, born);
+                let join = Command::Join { id: from.id, machine, born };
+                match dead.filter(|&dead| Some(dead) == self.contact.pulse.leader) {
+                    Some(leader) => {
+                        self.announce_death_of(leader);
+                        self.keep_submitting(join);
+                    }
+                    None => self.take_submission(vec![join], MOST_HOPS),
+                }
             }
             return;
         };

@@ -156,6 +156,7 @@ impl Control {
             Body::Vouch { target, asked } => self.take_answer(target, asked, false),
             Body::Report(findings) => self.take_report(from.id, &findings),
             Body::Deaf => self.inquests.disregard_refusal(from.id),
+            Body::Superseded(machine) => self.depose(machine),
             Body::Raft(bytes) => self.take_raft(from.id, &bytes),
             Body::Submit { commands, hops } => self.take_submission(commands, hops),
             Body::Fetch => self.serve(from, header.index),

@@ -91,6 +91,12 @@ impl Ledger {
         self.live().filter(move |(_, other)| is_namesake(other)).map(|(id, _)| id)
     }
 
+    /// The member that is certainly dead, since this daemon was born later and has its port.
+    pub(crate) fn superseded_by(&self, machine: &Machine, born: u64) -> Option<MachineId> {
+        let has_port = |(_, other): &(MachineId, &Machine)| other.address == machine.address;
+        self.live().find(has_port).map(|(id, _)| id).filter(|id| self.births.get(id) <= Some(&born))
+    }
+
     /// Whether a namesake keeps a daemon out for now. One at the same address has given up its port, and so is dead.
     /// One elsewhere may be alive, and would come back to oust the newcomer in its turn.
     pub(super) fn is_name_held(&self, machine: &Machine, born: u64) -> bool {

@@ -290,3 +290,19 @@ fn voters_stay_spread_along_the_list_as_they_are_replaced() {
         }
     });
 }
+
+/// A tick is a thirtieth of the failure timeout, which a user may have made minutes.
+#[test]
+fn a_leader_whose_port_a_new_daemon_has_taken_is_replaced_within_a_tick() {
+    for_seeds(40, |seed| {
+        let mut cluster = Cluster::new(seed, if seed % 2 == 0 { 7 } else { 40 }, 1, 3).started();
+        let delay = cluster.random_time(SECOND);
+        cluster.run(SECOND + delay);
+        let (leader, voter) = (cluster.leader(), cluster.voters().into_iter().max().unwrap());
+        let dead = cluster.id(leader);
+        cluster.power_off(leader);
+        cluster.boot(leader);
+        cluster.until(100 * MS, |cluster| cluster.machines[voter].view.roster.is_lost(dead));
+        cluster.until_whole();
+    });
+}
