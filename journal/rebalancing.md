@@ -77,3 +77,13 @@ Slow memory, a slow network, and time that a hypervisor takes are not seen.
 
 A restart would give a rank a free core, at the price of a checkpoint. Instead the daemon sets the affinity of its threads from outside, and leaves the new set on the board.
 The rank needs that too: OpenMP binds later threads by the numbers that it learnt at the start, and a capture would take the new affinity for the program's own choice.
+
+## Where lost ranks go
+
+An independent test lost a machine with 16 ranks beside two idle spares, of 2 and of 16 slots. All 16 ranks went to the small one, since placement counted only ranks.
+
+A machine's *room* is now its slots, or its cores if the list gives none. An idle machine takes a whole block if it has room for it, or as much room as the lost one had: ranks that shared cores before
+should not use up two spares. Otherwise each rank goes where it leaves the fewest ranks for each slot, which fills free slots first, and then crowds machines in proportion.
+
+Memory only chooses among spares that are equal in that. The roster has what was free as each daemon started, and not what the ranks need. Scaling a spare's room by its memory was rejected:
+a spare with half the memory would have sent half of a small job's ranks to crowd the survivors.

@@ -119,7 +119,8 @@ pub fn start(
     let name = options.name.clone();
     let platform = regrow_snapshot::platform();
     let cores = std::thread::available_parallelism()?.get() as u32;
-    let size = roster::Size { cores, memory: crate::available_memory() };
+    let slots = listed.and_then(|host| host.slots).unwrap_or(0);
+    let size = roster::Size { cores, memory: crate::available_memory(), slots };
     let machine = roster::Machine {
         name: name.clone(),
         rack,

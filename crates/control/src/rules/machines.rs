@@ -52,7 +52,10 @@ impl Ledger {
         }
         let mut loads = Loads::new(self, homes.iter().flatten().copied());
         for berth in absent {
-            let found = loads.place(berth.ranks.len(), &[], |_, _| true).expect("a machine has come");
+            // Nobody knows its size, but it was probably like the others.
+            let size = self.roster.machines[&listed[0]].size;
+            let found =
+                loads.place_from(berth.ranks.len(), size, &[], |_, _| true).expect("a machine has come");
             for (rank, home) in berth.ranks.clone().zip(found) {
                 homes[rank as usize] = Some(home);
             }

@@ -1,7 +1,7 @@
 //! Finding homes for ranks that must move.
 
 use super::Ledger;
-use regrow_protocol::roster::Machine;
+use regrow_protocol::roster::{Machine, Size};
 use regrow_protocol::{MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,30 +52,54 @@ impl<'a> Loads<'a> {
         let ranks: Vec<Rank> = ledger.roster.ranks.on(machine).collect();
         let Some(&first) = ranks.first() else { return Vec::new() };
         let holders = &ledger.roster.ranks[first as usize].sets.last().expect("a rank has a set").members;
-        let platform = ledger.roster.machines[&machine].platform;
-        let homes = self.place(ranks.len(), holders, |_, other| other.platform == platform);
+        let Machine { platform, size, .. } = ledger.roster.machines[&machine];
+        let homes = self.place_from(ranks.len(), size, holders, |_, other| other.platform == platform);
         ranks.into_iter().zip(homes.expect("a machine of that platform is left")).collect()
     }
 
-    /// Homes for `count` neighbouring ranks: one spare for them all, or else the least loaded machines.
-    ///
-    /// Among equals it takes one whose store has room, one that has never failed, and then `holders`, which have the ranks'
-    /// checkpoints on their own disks.
+    /// Homes for ranks whose needs are not known.
     pub fn place(
         &mut self,
         count: usize,
         holders: &[MachineId],
         fits: impl Fn(MachineId, &Machine) -> bool,
     ) -> Option<Vec<MachineId>> {
+        self.place_from(count, Size::default(), holders, fits)
+    }
+
+    /// Homes for `count` neighbouring ranks, which have run on a machine of the size `before`: one spare for them all,
+    /// or else the machines that they crowd least.
+    ///
+    /// Among equals it takes one whose store has room, one with as much memory, one that has never failed, and then
+    /// `holders`, which have the ranks' checkpoints on their own disks.
+    pub fn place_from(
+        &mut self,
+        count: usize,
+        before: Size,
+        holders: &[MachineId],
+        fits: impl Fn(MachineId, &Machine) -> bool,
+    ) -> Option<Vec<MachineId>> {
         let mut homes = Vec::with_capacity(count);
         while homes.len() < count {
+            let left = count - homes.len();
+            // Ranks that had to share cores before may do so again.
+            let takes_all =
+                |it: &Candidate| it.ranks == 0 && it.machine.size.room() >= left.min(before.room());
             let fitting =
                 self.candidates.iter_mut().filter(|candidate| fits(candidate.id, candidate.machine));
             let candidate = fitting.min_by_key(|candidate| {
-                let Candidate { id, doubted, ranks, has_full_store, has_returned, .. } = **candidate;
-                (doubted, ranks, has_full_store, has_returned, !holders.contains(&id))
+                let Candidate { id, machine, doubted, ranks, has_full_store, has_returned } = **candidate;
+                let crowding = (1000 * (ranks + 1) / machine.size.room()).max(1000);
+                // What is free differs a little even between machines that are built alike.
+                let has_less_memory = (1..before.memory / 4 * 3).contains(&machine.size.memory);
+                let flaws = [has_full_store, has_less_memory, has_returned, !holders.contains(&id)];
+                (doubted, !takes_all(candidate), crowding, ranks, flaws)
             })?;
-            let taken = if candidate.ranks == 0 { count - homes.len() } else { 1 };
+            let taken = match candidate.ranks {
+                _ if takes_all(candidate) => left,
+                0 => candidate.machine.size.room(),
+                _ => 1,
+            };
             candidate.ranks += taken;
             homes.extend(std::iter::repeat_n(candidate.id, taken));
         }

@@ -27,7 +27,7 @@ impl DerefMut for Timed {
 }
 
 fn with_cores(cores: u32, machine: Machine) -> Machine {
-    Machine { size: Size { cores, memory: 0 }, ..machine }
+    Machine { size: Size { cores, ..Size::default() }, ..machine }
 }
 
 impl Timed {

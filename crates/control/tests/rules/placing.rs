@@ -1,6 +1,7 @@
 //! Where ranks and replicas go, at the start and as machines come and go.
 
 use super::*;
+use regrow_protocol::roster::Size;
 
 #[test]
 fn ranks_are_dealt_in_blocks() {
@@ -185,4 +186,42 @@ fn load_stays_even_and_sets_few_through_many_losses() {
         assert!(job.loads().values().all(|&load| load <= 7));
     }
     assert_eq!(job.0.roster().machines.len(), 512 + 128, "the oldest lost machines are forgotten");
+}
+
+/// Machine 0 has 16 ranks, in as many slots, and is lost. Gives how many of them each of the others gets.
+fn share_out(others: &[(u32, Size)]) -> Vec<usize> {
+    let mut next = 0;
+    let berth = |(id, &(ranks, size)): (u64, &(u32, Size))| {
+        next += ranks;
+        let machine = Some((MachineId(id), Machine { size, ..machine(id, id) }));
+        Berth { name: format!("m{id}"), ranks: next - ranks..next, machine, voter: None }
+    };
+    let mut job = Job(Ledger::new(3, true));
+    job.decide(Command::Start((0..).zip([&(16, slots(16))].into_iter().chain(others)).map(berth).collect()));
+    job.silence([0]);
+    let guests = |id| (0..16).filter(|&rank| job.rank(rank).machine == MachineId(id)).count();
+    (1..=others.len() as u64).map(guests).collect()
+}
+
+fn slots(slots: u32) -> Size {
+    Size { cores: 64, memory: 64 << 30, slots }
+}
+
+#[test]
+fn lost_ranks_go_to_a_spare_with_enough_slots_cores_and_memory() {
+    let few_cores = Size { cores: 2, slots: 0, ..slots(16) };
+    for small in [slots(2), few_cores, Size { memory: 16 << 30, ..slots(16) }] {
+        assert_eq!(share_out(&[(2, slots(2)), (2, slots(2)), (0, small), (0, slots(16))]), [0, 0, 0, 16]);
+        assert_eq!(share_out(&[(2, slots(2)), (2, slots(2)), (0, slots(16)), (0, small)]), [0, 0, 16, 0]);
+    }
+}
+
+#[test]
+fn lost_ranks_fill_free_slots_before_they_crowd_any_machine() {
+    assert_eq!(share_out(&[(2, slots(2)), (8, slots(16)), (0, slots(4)), (0, slots(4))]), [0, 8, 4, 4]);
+}
+
+#[test]
+fn lost_ranks_crowd_machines_in_proportion_to_their_slots() {
+    assert_eq!(share_out(&[(4, slots(4)), (4, slots(4)), (24, slots(24))]), [2, 2, 12]);
 }

@@ -11,6 +11,15 @@ use std::collections::BTreeMap;
 pub struct Size {
     pub cores: u32,
     pub memory: u64,
+    /// What the job's list of machines allows it.
+    pub slots: u32,
+}
+
+impl Size {
+    /// How many ranks it can run at full speed.
+    pub fn room(self) -> usize {
+        [self.slots, self.cores].into_iter().find(|&room| room > 0).map_or(usize::MAX, |room| room as usize)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
