@@ -214,3 +214,14 @@ fn a_job_without_metrics_has_an_empty_list_of_targets() {
     assert!(code == 0 && stderr.contains("--metrics-port"), "{code}: {stderr}");
     assert_eq!(job.stop().regrow("targets job").trim_end(), "[]");
 }
+
+#[test]
+fn the_summary_counts_a_loss_of_the_quorum_though_a_signal_ends_the_job() {
+    let mut job = Job::run("-n 5 --machines 5", &Program::new("idler.c", ""));
+    job.wait_until("two machines to be expendable", |status| status.can_lose == 2);
+    job.kill_machines(&["m1", "m2", "m3"]);
+    job.wait("the console to notice", |job| job.stderr().contains("too few machines answer").then_some(()));
+    job.terminate_launcher();
+    let said = job.finish_with(143).stderr;
+    assert!(said.contains("was ended while it was recovering from 1 failure"), "{said}");
+}

@@ -146,7 +146,8 @@ impl Console {
         let own = self.verdict.view();
         let left = last.map(|last| &last.view).filter(|left| left.roster.version > own.roster.version);
         let unheard = self.verdict.since_quorum(self.now).unwrap_or_default();
-        let timeline = self.event_writer.close(&self.job, left.unwrap_or(own), end, unheard);
+        let is_stuck = self.event_formatter.has_told_of_no_quorum();
+        let timeline = self.event_writer.close(&self.job, left.unwrap_or(own), end, unheard, is_stuck);
         let summary = [timeline.summary(), last.map(slowness).unwrap_or_default()].concat();
         match (timeline.failures.is_empty(), self.is_terse) {
             (true, true) => Vec::new(),

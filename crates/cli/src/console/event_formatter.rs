@@ -10,6 +10,8 @@ use std::time::Duration;
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Machines that fall silent together are found one by one, and each is an event.
 const RETELL_MS: u64 = 5000;
+/// The ranks of one machine stop waiting for their leases at nearly the same moment.
+const WORTH_TELLING_MS: u64 = 200;
 /// Longer than an election takes, or a search for the machines that are left.
 const TELL_OF_NO_QUORUM: Duration = Duration::from_secs(10);
 
@@ -26,6 +28,8 @@ pub struct EventFormatter {
     /// When a machine was last lost, and after how long a silence.
     last_loss: (u64, u64),
     replaying: BTreeSet<Rank>,
+    /// When the latest recovery was told to be over, and the time that it had lost by then.
+    recovered: Option<(u64, u64)>,
     redundancy_lost: bool,
     /// When the present wait was last told of.
     waiting_ms: Option<u64>,
@@ -62,6 +66,10 @@ impl EventFormatter {
             _ => return None,
         };
         Some(format!("{} {line}", date_and_time(unix_ms)))
+    }
+
+    pub fn has_told_of_no_quorum(&self) -> bool {
+        self.has_no_quorum
     }
 
     /// The lines for those of `events` that have not been told, each starting with its time.
@@ -105,6 +113,7 @@ impl EventFormatter {
             What::RankCaughtUp { rank, .. } => (self.replaying.remove(&rank) && self.replaying.is_empty())
                 .then(|| {
                     let took_ms = event.unix_ms.saturating_sub(self.since_ms);
+                    self.recovered = Some((event.unix_ms, took_ms + self.silent_ms));
                     format!(
                         "recovered: {} caught up in {}; time lost {}",
                         ranks(&std::mem::take(&mut self.restarted)),
@@ -112,6 +121,19 @@ impl EventFormatter {
                         duration(took_ms + self.silent_ms),
                     )
                 }),
+            // A rank may catch up, and only then come to a change of a file, for which it has to wait.
+            What::RankAwaitedLease { rank, waited_ms } if self.replaying.is_empty() => {
+                let (told_ms, lost_ms) = self.recovered?;
+                let more_ms = waited_ms.min(event.unix_ms.saturating_sub(told_ms));
+                (more_ms >= WORTH_TELLING_MS).then(|| {
+                    self.recovered = Some((event.unix_ms, lost_ms + more_ms));
+                    format!(
+                        "recovered: rank {rank} has also waited {} to change a file; time lost {} in all",
+                        duration(more_ms),
+                        duration(lost_ms + more_ms),
+                    )
+                })
+            }
             What::MachineLost { silent_ms, .. } => {
                 self.last_loss = (event.unix_ms, silent_ms);
                 self.redundancy_lost = true;
@@ -175,6 +197,25 @@ mod tests {
         let told = [1, 3, 0, 11, 12, 0, 1]
             .map(|s| event_formatter.follow_quorum(Duration::from_secs(s), 0).is_some());
         assert_eq!(told, [false, false, false, true, false, true, false]);
+    }
+
+    #[test]
+    fn a_wait_for_a_lease_after_catching_up_is_added_once_to_the_time_lost() {
+        let restart =
+            |rank| What::RankRestarted { rank, incarnation: 1, machine: "m8".into(), reason: "".into() };
+        let caught_up = |rank| What::RankCaughtUp { rank, incarnation: 1 };
+        let awaited = |rank| What::RankAwaitedLease { rank, waited_ms: 1800 };
+        let story = [
+            (0, restart(4)),
+            (0, restart(5)),
+            (400, caught_up(4)),
+            (500, caught_up(5)),
+            (2500, awaited(4)),
+            (2510, awaited(5)),
+        ];
+        let events = (1..).zip(story).map(|(number, (unix_ms, what))| Event { number, unix_ms, what });
+        let lines = EventFormatter::default().tell(&Vec::from_iter(events));
+        assert!(lines.len() == 3 && lines[2].ends_with("time lost 2.3 s in all"), "{lines:?}");
     }
 
     #[test]

@@ -39,13 +39,22 @@ impl EventWriter {
         }
     }
 
-    /// `view` is the last that anyone had, and a quorum has been `unheard` for so long.
-    pub fn close(&mut self, job: &JobDir, view: &View, end: &End, unheard: Duration) -> Timeline {
+    /// `view` is the last that anyone had, and a quorum has been `unheard` for so long. The job `is_stuck` if that was
+    /// no mere part of its ending.
+    pub fn close(
+        &mut self,
+        job: &JobDir,
+        view: &View,
+        end: &End,
+        unheard: Duration,
+        is_stuck: bool,
+    ) -> Timeline {
         let mut events = view.events.to_vec();
         // An end that nobody decided is in no daemon's history, and nor is the silence that led to it.
         if let Some(last) = view.events.last().filter(|_| self.is_witness && view.roster.end.is_none()) {
             let silent_ms = unheard.as_millis() as u64;
-            let silence = end.halted.then(|| What::Waiting { machines: silent(view), silent_ms });
+            let silence =
+                (end.halted || is_stuck).then(|| What::Waiting { machines: silent(view), silent_ms });
             let (whats, unix_ms) =
                 (silence.into_iter().chain([What::Ended(end.clone())]), last.unix_ms.max(now_ms()));
             events.extend((last.number + 1..).zip(whats).map(|(number, what)| Event {
