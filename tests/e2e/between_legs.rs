@@ -2,6 +2,7 @@
 
 mod moves;
 mod random;
+mod unexplained;
 
 use crate::copied_jobs::shell;
 use crate::open_bugs::{ONE, after_errand, crashed_after};
@@ -81,10 +82,11 @@ fn a_resume_takes_back_what_a_rank_and_its_children_have_written_at_once_through
 }
 
 #[test]
-#[should_panic(expected = "the job's later bytes have stayed")]
-fn known_issue_a_resume_takes_back_writes_whose_marks_have_been_deleted() {
-    let job = after_children_have_written_over_a_file(&["go"]);
+fn a_resume_refuses_writes_whose_marks_have_been_deleted() {
+    let mut job = after_children_have_written_over_a_file(&["go"]);
     shell(&job, "rm job/undo/*/marks/*.run");
+    job.assert_refuses("resume job --no-start", "seems to have edited");
+    job.regrow("resume job --no-start --accept-wrong-files");
     assert_state_is_put_back(&job);
 }
 
@@ -128,24 +130,6 @@ fn a_resume_takes_back_the_jobs_mode_or_group_and_keeps_the_users() {
     job.regrow("resume job --no-start");
     let access = |name| fs::metadata(job.path(name)).map(|it| (it.mode() & 0o777, it.gid())).unwrap();
     assert_eq!(["one", "other"].map(access), [(0o644, 30), (0o600, 10)]);
-}
-
-#[test]
-#[should_panic(expected = "the user's mode")]
-fn known_issue_a_resume_keeps_the_users_mode_of_an_output_that_the_job_has_replaced() {
-    let job = crashed_after("echo 0 >state; chmod 644 state", "echo 1 >draft; mv draft state", |_| ());
-    shell(&job, "chmod 600 state");
-    job.regrow("resume job --no-start");
-    assert_eq!(fs::metadata(job.path("state")).unwrap().mode() & 0o777, 0o600, "the user's mode");
-}
-
-#[test]
-#[should_panic(expected = "the user's edit")]
-fn known_issue_a_resume_keeps_or_refuses_an_edit_to_bytes_that_the_job_has_written() {
-    let job = crashed_after("echo dt=9 >input", "echo dt=8 1<>input", |_| ());
-    shell(&job, "echo dt=5 1<>input");
-    job.command("resume job --no-start");
-    assert_eq!(fs::read_to_string(job.path("input")).unwrap(), "dt=5\n", "the user's edit");
 }
 
 #[test]

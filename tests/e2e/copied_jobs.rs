@@ -249,7 +249,7 @@ fn a_copy_of_a_job_that_crashed_after_its_archive_is_refused_unless_that_is_acce
     let original = fs::read(job.path("original/out/log1")).unwrap();
     job.assert_refuses("resume job --check", "was not stopped at its archive");
     job.resume("--accept-wrong-files")
-        .wait_for_warning("has NOT been taken back")
+        .wait_for_warning("The job goes on regardless")
         .wait_for_growth("out/log1");
     assert_eq!(fs::read(job.stop().file("original/out/log1")).unwrap(), original);
 }

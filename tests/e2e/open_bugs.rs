@@ -4,7 +4,6 @@ use crate::undoing::give_errand;
 use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
 use std::fs;
-use std::os::unix::net::UnixListener;
 
 pub const ONE: &str = "-n 1 --checkpoint-every 1h";
 
@@ -23,24 +22,6 @@ pub fn crashed_after(archived: &str, later: &str, meanwhile: impl FnOnce(&Job)) 
     give_errand(&job, 1, later);
     job.resume("").wait_for_line("done 1").cut_all_power();
     job
-}
-
-fn resume_past_its_errands(job: &mut Job) {
-    give_errand(job, 2, "true");
-    job.resume("").wait_for_line("done 2");
-}
-
-#[test]
-#[should_panic(expected = "the server was asked again")]
-fn known_issue_a_resume_does_not_ask_a_server_again() {
-    let ask = r#"perl -MIO::Socket::UNIX -e 'IO::Socket::UNIX->new("server") or die'"#;
-    let mut server = None;
-    let mut job = crashed_after("true", ask, |job| server = UnixListener::bind(job.path("server")).ok());
-    resume_past_its_errands(&mut job);
-    job.stop();
-    let server = server.unwrap();
-    server.set_nonblocking(true).unwrap();
-    assert!(server.incoming().map_while(Result::ok).count() < 2, "the server was asked again");
 }
 
 #[test]
@@ -91,7 +72,8 @@ fn known_issue_a_command_that_is_rebuilt_during_a_stop_stays_the_build_that_the_
     job.stop_with_archive();
     Program { path: "/bin/false".into(), args: String::new() }.copy_to(&job.path("tool"));
     give_errand(&job, 1, "./tool; echo $? >>codes");
-    resume_past_its_errands(&mut job);
+    give_errand(&job, 2, "true");
+    job.resume("").wait_for_line("done 2");
     assert_eq!(job.stop().read("codes"), "0\n0\n", "the job has run two builds");
 }
 

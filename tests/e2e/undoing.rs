@@ -295,9 +295,12 @@ fn a_resume_refuses_to_take_away_what_another_job_has_added() {
     job.resume("").wait_for_line("changed").cut_all_power();
     let own = fs::read_to_string(job.path("data")).unwrap();
     assert_eq!(own, "old\nrank\nrank\nchild\nchild\n");
+    let modified = fs::metadata(job.path("data")).unwrap().modified().unwrap();
     fs::write(job.path("data"), format!("{own}B\n")).unwrap();
     job.assert_refuses("resume job --check", "seems to have appended to");
     fs::write(job.path("data"), own).unwrap();
+    job.assert_refuses("resume job --check", "seems to have edited");
+    fs::File::open(job.path("data")).unwrap().set_modified(modified).unwrap();
     fs::write(job.path("results/B"), "B\n").unwrap();
     job.assert_refuses("resume job --no-start", "results/B, which is set aside");
     fs::remove_file(job.path("results/B")).unwrap();
@@ -390,30 +393,39 @@ fn another_jobs_line_is_still_noticed_after_a_command_that_was_not_found() {
 }
 
 #[test]
-fn a_log_that_ranks_share_with_the_resume_loses_only_their_later_lines() {
-    let job = cut_after_command("echo own >>data");
-    let mut log = fs::OpenOptions::new().append(true).open(job.path("data")).unwrap();
-    log.write_all(b"the scheduler's\n").unwrap();
-    let mut resume = Command::new(regrow_tests::staged_build().join("bin/regrow"));
-    resume.args(["resume", "--no-start"]).arg(job.path("job")).stderr(log);
-    assert!(resume.status().unwrap().success());
+fn a_log_that_ranks_share_with_the_resume_is_refused_and_loses_no_line_if_that_is_accepted() {
+    let job = cut_after_command("echo one >>data; echo two >>data");
+    let resume = format!("{}/bin/regrow resume --no-start job", regrow_tests::staged_build().display());
+    let line = format!("echo other >>data; ! {resume} 2>>data && {resume} --accept-wrong-files 2>>data");
+    crate::copied_jobs::shell(&job, &line);
     let log = fs::read_to_string(job.path("data")).unwrap();
-    assert!(log.starts_with("old\nthe scheduler's\nregrow: ") && !log.contains("\nown\n"), "{log}");
+    assert!(log.starts_with("old\none\ntwo\nother\nregrow: ") && log.contains("prints to as well"), "{log}");
 }
 
 #[test]
-fn a_common_log_keeps_others_lines_though_a_resume_is_killed_as_it_changes_that() {
-    for call in ["write", "ftruncate", "pwrite64"] {
-        let job = cut_after_command("echo own >>data");
-        let resume = format!("{}/bin/regrow resume --no-start job", regrow_tests::staged_build().display());
-        let strike = format!("strace -f -o trace -P $PWD/data -e inject={call}:signal=KILL");
-        let line = format!("echo one >>data; {strike} {resume} 2>>data; echo other >>data; {resume} 2>>data");
-        crate::copied_jobs::shell(&job, &line);
-        assert!(fs::read_to_string(job.path("trace")).unwrap().contains("killed by SIGKILL"), "{call}");
-        let log = fs::read_to_string(job.path("data")).unwrap();
-        let lines = Vec::from_iter(log.lines().filter(|it| !it.starts_with("regrow: ") && *it != "Killed"));
-        assert_eq!(lines, ["old", "one", "other"], "{call}");
-    }
+fn a_log_that_ranks_share_with_the_resume_needs_no_refusal_if_it_is_begun_anew() {
+    let job = cut_after_command("echo own >>data");
+    let resume = format!("{}/bin/regrow resume --no-start job", regrow_tests::staged_build().display());
+    crate::copied_jobs::shell(&job, &format!("{resume} >data 2>&1"));
+    assert!(fs::read_to_string(job.path("data")).unwrap().starts_with("regrow: going on"));
+}
+
+#[test]
+fn a_line_that_another_program_appends_during_a_resume_is_not_cut_off() {
+    let mut job = cut_after_command("echo own >>data");
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    // The resume stops as it has set its copy aside.
+    let strike = "-f -o trace -e trace=copy_file_range -e inject=copy_file_range:signal=STOP:when=1 -P";
+    let mut resume = Command::new("strace");
+    resume.args(strike.split(' ')).arg(job.path("data")).arg(regrow).args(["resume", "--no-start", "job"]);
+    let mut resume = resume.current_dir(job.path("")).spawn().unwrap();
+    let stopped = job.wait("the resume to stop", |job| {
+        let trace = fs::read_to_string(job.path("trace")).ok()?;
+        Some(trace.lines().find(|it| it.contains("stopped by SIGSTOP"))?.split(' ').next()?.to_owned())
+    });
+    crate::copied_jobs::shell(&job, &format!("echo other >>data; kill -CONT {stopped}"));
+    assert_eq!(resume.wait().unwrap().code(), Some(2));
+    assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\nown\nother\n");
 }
 
 /// `after_archive.c` has been stopped before it is told to `go`. Its `data` is 16 MiB of zeroes.

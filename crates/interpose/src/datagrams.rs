@@ -78,28 +78,33 @@ fn is_shut(call: Syscall) -> bool {
     watched.revents & POLLRDHUP != 0
 }
 
-fn address<'call>(start: usize, len: usize) -> &'call [u8] {
+pub fn address<'call>(start: usize, len: usize) -> &'call [u8] {
     // SAFETY: the kernel would read this address.
     unsafe { buffer(start, (len as socklen_t as usize).min(size_of::<sockaddr_storage>())) }
 }
 
-/// The length and the digest of the call's datagram, if that is for a server.
-fn describe(call: Syscall) -> Option<(usize, u64)> {
-    let whole = &raw const call.args[1] as usize;
-    let (named, pieces, count) = match call.number {
-        SYS_write => (&[][..], whole, 1),
-        SYS_writev => (&[][..], call.args[1], call.args[2]),
-        SYS_sendto => (address(call.args[4], call.args[5]), whole, 1),
-        _ => {
-            let message = call.input::<msghdr>(1)?;
-            let named = address(message.msg_name as usize, message.msg_namelen as usize);
-            (named, message.msg_iov as usize, message.msg_iovlen)
-        }
+/// The address that a call which sends names, or else that to which its socket is connected.
+pub fn destination(call: Syscall) -> Option<Vec<u8>> {
+    is_for_datagrams(call).then_some(())?;
+    let named = match call.number {
+        SYS_write | SYS_writev => &[][..],
+        SYS_sendto => address(call.args[4], call.args[5]),
+        _ => call.input::<msghdr>(1).map(|it| address(it.msg_name as usize, it.msg_namelen as usize))?,
     };
     let (mut peer, mut len) = ([0u8; size_of::<sockaddr_storage>()], size_of::<sockaddr_storage>());
     let args = [call.args[0], peer.as_mut_ptr() as usize, &raw mut len as usize, 0, 0, 0];
     Syscall { number: SYS_getpeername, args }.execute_for_regrow();
-    (count <= MOST && is_server(if named.is_empty() { peer.get(..len)? } else { named })).then_some(())?;
+    Some(if named.is_empty() { peer.get(..len)? } else { named }.to_vec())
+}
+
+/// The length and the digest of the call's datagram, if that is for a server.
+fn describe(call: Syscall) -> Option<(usize, u64)> {
+    let (pieces, count) = match call.number {
+        SYS_write | SYS_sendto => (&raw const call.args[1] as usize, 1),
+        SYS_writev => (call.args[1], call.args[2]),
+        _ => call.input::<msghdr>(1).map(|it| (it.msg_iov as usize, it.msg_iovlen))?,
+    };
+    (count <= MOST && is_server(&destination(call)?)).then_some(())?;
     let (mut total, mut digest) = (0, 0);
     for index in 0..count {
         let [start, len] = call.with(1, pieces + index * size_of::<iovec>()).input::<[usize; 2]>(1)?;
@@ -119,7 +124,7 @@ fn send(call: Syscall) -> Option<Returned> {
     let in_doubt = threads::enter(Patience::Endless, |session| {
         let in_doubt = session.intend(question, |_| ()).in_doubt;
         if !in_doubt {
-            session.recorder.await_lease();
+            session.await_lease_to_ask(call);
         } else if HAS_BOUND.load(Relaxed) {
             session.halt_for_answer();
         }
@@ -144,6 +149,9 @@ fn give_up(len: usize) -> Returned {
 /// Other threads and signal handlers send at moments that no receipt holds. Those of one thread can at least be counted.
 fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
     let own = threads::thread();
+    if !threads::is_inside() {
+        threads::enter(Patience::Endless, |session| session.await_lease_to_ask(call));
+    }
     let sender = || SECOND_SENDER.compare_exchange(0, own, Relaxed, Relaxed).err().unwrap_or(own);
     if threads::is_inside() || sender() != own {
         fence::raise(

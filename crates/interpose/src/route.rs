@@ -451,12 +451,17 @@ impl crate::Session<'_> {
 /// Whether an address is that of a server, other than those that the C library asks for names. It does that in whichever
 /// thread first needs one, and to ask twice does no harm.
 pub fn is_server(address: &[u8]) -> bool {
-    const SERVICES: [&[u8]; 6] = [
+    const SERVICES: [&[u8]; 11] = [
         b"/var/run/nscd/",
         b"/run/nscd/",
         b"/run/systemd/",
         b"/var/lib/sss/",
         b"/var/run/nslcd/",
+        b"/run/nslcd/",
+        b"/var/run/samba/winbindd/",
+        b"/run/samba/winbindd/",
+        b"/var/run/avahi-daemon/",
+        b"/run/avahi-daemon/",
         b"/dev/log",
     ];
     const SERVICE_PORTS: [u16; 5] = [0, 53, 111, 389, 636];
@@ -501,6 +506,7 @@ fn connect(call: Syscall) -> Option<Returned> {
                     .recorder
                     .halt("it connected to a server, and what passed between them was not recorded".into());
             }
+            session.await_lease_to_ask(call);
             session.warn_once("server", || {
                 "connects to a server. The job will halt if that has to be replayed".into()
             });

@@ -75,6 +75,11 @@ impl JobDir {
         regrow_nfs::read_to_string(self.leg_path().join(HEARTBEAT)).ok()
     }
 
+    /// When the latest was given, by the calendar of the file system.
+    pub fn last_heartbeat(&self) -> Option<SystemTime> {
+        regrow_nfs::metadata(self.leg_path().join(HEARTBEAT)).and_then(|it| it.modified()).ok()
+    }
+
     /// When the latest was given, and on which computer. `None` if that was on this network, where a refused call says more.
     pub fn heartbeat_from_elsewhere(&self) -> Option<(u64, String)> {
         let text = self.heartbeat()?;

@@ -56,6 +56,11 @@ impl Attributes {
         FileType::from_raw_mode(self.mode)
     }
 
+    /// The permission bits, or the group.
+    pub fn value(&self, access: Access) -> u32 {
+        if access == Access::Mode { self.mode & 0o777 } else { self.owner.1 }
+    }
+
     /// Takes that part from `other`.
     pub fn adopt(&mut self, access: Access, other: &Attributes) {
         if access == Access::Owner {

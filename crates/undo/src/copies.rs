@@ -361,7 +361,7 @@ impl Undo {
         let report = match self.roll_back(cut, OnDoubt::GoOn) {
             // The records are of the originals.
             Err(Error::Tampered(..)) => {
-                self.cuts()?.range(cut..).try_for_each(|&cut| self.undo_log(cut).remove())?;
+                self.undo_logs()?.iter().filter(|it| !it.is_before(cut)).try_for_each(|it| it.remove())?;
                 let doubt = "the job changed files of which these are copies".into();
                 crate::Report { doubts: [doubt].into(), ..Default::default() }
             }

@@ -72,10 +72,10 @@ pub enum Error {
     )]
     Unproven(PathBuf),
     #[error(
-        "the job directory has no room to set aside what is about to be written over in {0}, which something else seems \
-         to have changed. Make room, and resume again. If nobody but the job has written to that file since the archive, --accept-wrong-files does without."
+        "something is appending to {0}, which is to be put back as at the archive. Nothing of that file is lost. End that \
+         program, and resume again."
     )]
-    NoRoom(PathBuf),
+    Growing(PathBuf),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

@@ -19,9 +19,9 @@
 //! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
 //! | `undo_log` | the records of one cut, in the job directory |
-//! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
-//! | `rolling` | takes the changes back, before a job is resumed |
-//! | `common_logs` | takes the job's lines out of a log that a launcher prints to as well |
+//! | `recording` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
+//! | `rollback` | takes the changes back, before a job is resumed |
+//! | `common_logs` | lists the files that launchers print to |
 //! | `copies` | decides whether a copy of the job can be resumed, and which of its files is which |
 //! | `times` | notes the times of change that a roll-back cannot set |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
@@ -73,6 +73,7 @@ use std::path::{Path, PathBuf};
 ///
 /// ```text
 /// JOB/undo/7/        the records of cut 7
+/// JOB/undo/7-1/      those that a roll-back to it has used up, which only earlier cuts need
 /// JOB/undo/7.tally   their names, so that the loss of one shows
 /// JOB/undo/oldest    the earliest cut that the files can still be taken back to
 /// JOB/undo/newest    the latest, while they are being taken back
@@ -92,6 +93,8 @@ pub struct Undo {
     /// The job's working directories (true), and those for temporary files.
     places: std::collections::BTreeSet<(PathBuf, bool)>,
     goes_on_remotely: bool,
+    /// The second in which the job last gave a sign of life.
+    alive: Option<i64>,
 }
 
 /// Where in the job directory ranks keep what they have read, for their own replay. Nothing needs it once a leg has ended.
@@ -110,6 +113,7 @@ impl Undo {
             directory: job.join("undo"),
             places: Default::default(),
             goes_on_remotely: false,
+            alive: None,
         }
     }
 
@@ -127,6 +131,12 @@ impl Undo {
         Undo { goes_on_remotely, ..self }
     }
 
+    /// Tells a roll-back when the job last gave a sign of life. What has been modified well after that is not its work.
+    pub fn alive_at(self, time: Option<std::time::SystemTime>) -> Undo {
+        let since = time.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        Undo { alive: since.map(|it| it.as_secs() as i64), ..self }
+    }
+
     /// What a [`UndoRecorder`] is given.
     pub fn directory(&self) -> &Path {
         &self.directory
@@ -140,11 +150,11 @@ impl Undo {
 
     /// Frees the records that only archives before `cut` would need.
     pub fn forget_before(&self, cut: u64) -> Result<(), Error> {
-        let needless: Vec<u64> = self.cuts()?.into_iter().filter(|&it| it < cut).collect();
+        let needless = Vec::from_iter(self.undo_logs()?.into_iter().filter(|it| it.is_before(cut)));
         if !needless.is_empty() && self.bound(OLDEST)?.is_none_or(|oldest| oldest < cut) {
             self.set_bound(OLDEST, cut)?;
         }
-        needless.into_iter().try_for_each(|cut| self.undo_log(cut).remove())
+        needless.iter().try_for_each(undo_log::UndoLog::remove)
     }
 
     /// Frees all that a job which has finished no longer needs.
@@ -170,11 +180,18 @@ impl Undo {
         self.directory.join(format!("{HELD}/{:032x}", record::digest(&file)))
     }
 
-    /// Those after which something was changed, in order.
-    fn cuts(&self) -> Result<BTreeSet<u64>, Error> {
+    /// In order.
+    fn undo_logs(&self) -> Result<BTreeSet<undo_log::UndoLog>, Error> {
         let list = |path: &Path| directory::list(path).map_err(Error::io("read", path));
         let names = [list(&self.directory)?, list(&self.job.join(TALLIES))?].concat();
-        Ok(names.iter().filter_map(|name| as_path(name).file_stem()?.to_str()?.parse().ok()).collect())
+        let named =
+            |name: &Vec<u8>| undo_log::UndoLog::named(&self.directory, as_path(name).file_stem()?.to_str()?);
+        Ok(names.iter().filter_map(named).collect())
+    }
+
+    /// Those after which something was changed, in order.
+    fn cuts(&self) -> Result<BTreeSet<u64>, Error> {
+        Ok(self.undo_logs()?.iter().map(|it| it.cut).collect())
     }
 
     fn bound(&self, name: &str) -> Result<Option<u64>, Error> {

@@ -79,8 +79,6 @@ pub enum Record {
     Marked(Id, u64, Option<Key>),
     /// The job was about to change this part of the file's attributes, which were these.
     Granted(Id, Access, Attributes),
-    /// The job's ranks make those records. A job keeps the library that it began with, which may not.
-    NotesAccess,
 }
 
 /// The parts of a file's attributes that say who may use it.

@@ -23,9 +23,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const HEADER: usize = 12;
 
-#[derive(Clone, Default)]
+/// That of the undo log to which the job adds.
+const IN_USE: u32 = u32::MAX;
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UndoLog {
     pub cut: u64,
+    /// Orders those of one cut. See [`UndoLog::retire`].
+    generation: u32,
     pub path: PathBuf,
 }
 
@@ -90,7 +95,23 @@ impl Stored {
 
 impl UndoLog {
     pub fn new(directory: &Path, cut: u64) -> UndoLog {
-        UndoLog { cut, path: directory.join(cut.to_string()) }
+        UndoLog { cut, generation: IN_USE, path: directory.join(cut.to_string()) }
+    }
+
+    pub fn named(directory: &Path, name: &str) -> Option<UndoLog> {
+        let Some((cut, generation)) = name.split_once('-') else {
+            return Some(UndoLog::new(directory, name.parse().ok()?));
+        };
+        Some(UndoLog {
+            cut: cut.parse().ok()?,
+            generation: generation.parse().ok()?,
+            path: directory.join(name),
+        })
+    }
+
+    /// Whether a roll-back to `cut` has no use for it.
+    pub fn is_before(&self, cut: u64) -> bool {
+        (self.cut, self.generation) < (cut, IN_USE)
     }
 
     pub fn path_of(&self, key: Key) -> PathBuf {
@@ -105,7 +126,7 @@ impl UndoLog {
     /// One is beside the undo log. The other stays when the directory of undo logs is emptied, or an older one takes its place.
     fn tallies(&self) -> [PathBuf; 2] {
         let job = self.path.ancestors().nth(2).unwrap_or(&self.path);
-        [self.path.with_extension("tally"), job.join(TALLIES).join(self.cut.to_string())]
+        [self.path.with_extension("tally"), job.join(TALLIES).join(self.path.file_name().unwrap_or_default())]
     }
 
     /// Makes the undo log, unless another has, and makes sure that it lasts.
@@ -238,20 +259,36 @@ impl UndoLog {
 
     /// Takes the undo log away in one step, since some of its records make no sense without the others.
     pub fn remove(&self) -> std::result::Result<(), Error> {
-        let (directory, bin) = (self.path.parent().unwrap_or(&self.path), self.path.with_file_name("bin"));
-        let remove = || {
-            crate::unless_gone(std::fs::remove_dir_all(&bin))?;
-            for tally in self.tallies() {
-                crate::unless_gone(std::fs::remove_file(&tally))?;
-                match directory::sync(tally.parent().unwrap_or(&tally)) {
-                    Err(Errno::NOENT) => {}
-                    synced => synced?,
-                }
+        let bin = self.path.with_file_name("bin");
+        let empty = || crate::unless_gone(std::fs::remove_dir_all(&bin));
+        empty()
+            .and_then(|()| self.rename(&bin))
+            .and_then(|()| empty())
+            .map_err(Error::io("remove", &self.path))
+    }
+
+    /// Call once the files are back. The resumed job then begins new records, of the files as the user has left them. Earlier
+    /// cuts still need these, for the files that have come back as copies. `all` are the job's undo logs.
+    pub fn retire(&self, all: &BTreeSet<UndoLog>) -> std::result::Result<(), Error> {
+        let keys = Vec::from_iter(self.keys()?);
+        let last =
+            all.iter().filter(|it| it.cut == self.cut && it.is_before(self.cut)).map(|it| it.generation);
+        let generation = last.max().unwrap_or(0) + 1;
+        let path = self.path.with_file_name(format!("{}-{generation}", self.cut));
+        let retired = UndoLog { cut: self.cut, generation, path };
+        let retire = || self.rename(&retired.path).and_then(|()| Ok(retired.sync(&keys)?));
+        if keys.is_empty() { Ok(()) } else { retire().map_err(Error::io("write in", &self.path)) }
+    }
+
+    fn rename(&self, to: &Path) -> std::io::Result<()> {
+        for tally in self.tallies() {
+            crate::unless_gone(std::fs::remove_file(&tally))?;
+            match directory::sync(tally.parent().unwrap_or(&tally)) {
+                Err(Errno::NOENT) => {}
+                synced => synced?,
             }
-            crate::unless_gone(std::fs::rename(&self.path, &bin))?;
-            directory::sync(directory)?;
-            crate::unless_gone(std::fs::remove_dir_all(&bin))
-        };
-        remove().map_err(Error::io("remove", &self.path))
+        }
+        crate::unless_gone(std::fs::rename(&self.path, to))?;
+        Ok(directory::sync(self.path.parent().unwrap_or(&self.path))?)
     }
 }

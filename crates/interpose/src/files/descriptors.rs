@@ -330,6 +330,7 @@ impl Session<'_> {
         if self.outside.files.table[fd].written.is_some() {
             self.settle();
         }
+        self.outside.undo_recorder.iter_mut().for_each(|recorder| recorder.before_closing(fd..=fd));
         self.release_locks(fd);
         self.unlist(fd);
     }

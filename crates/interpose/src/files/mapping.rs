@@ -477,7 +477,7 @@ impl Session<'_> {
     fn keep_mapped(&mut self, mapping: &Mapping) {
         let file = mapping.file.at.find(THOROUGH);
         let (start, len) = (mapping.call.args[5] as u64, mapping.call.args[1] as u64);
-        file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
+        file.into_iter().for_each(|file| self.await_lease_to_store(file.as_raw_fd(), start..start + len));
     }
 
     fn warn_of_writable(&mut self, name: &str) {

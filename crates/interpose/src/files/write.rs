@@ -870,6 +870,7 @@ impl Session<'_> {
             self.outside.files.table[fd].written = None;
         }
         self.stamp_copies(written.iter().map(|&fd| self.outside.files.table[fd].found.at.clone()).collect());
+        self.outside.undo_recorder.iter_mut().for_each(regrow_undo::UndoRecorder::pause);
     }
 }
 

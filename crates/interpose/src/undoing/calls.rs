@@ -20,32 +20,33 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
     if matches!(call.number, SYS_execve | SYS_execveat) {
         return recorder.before_loading(borrow(STDERR_FILENO));
     }
-    if let Some(path) = crate::files::sockets::bound_path(call) {
-        return recorder.before_making(At(CWD, path));
+    if super::servers::concerns_us(call) {
+        super::servers::keep_for(recorder, call)?;
+        let path = crate::files::sockets::bound_path(call);
+        return path.map_or(Ok(()), |path| recorder.before_making(At(CWD, path)));
     }
     if let Some(place) = crate::route::place_of(call) {
         return keep_for_path(recorder, call, place);
     }
     let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
-    if range.is_empty()
-        && matches!(call.number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2)
-    {
-        recorder.before_logging(borrow(fd), || crate::files::bytes_written_by(call))?;
-    }
-    if let Some(access) = access_changed_by(call) {
-        recorder.before_granting(At(borrow(fd), b""), true, access)?;
+    if let Some((access, value)) = access_changed_by(call) {
+        return recorder.before_granting(At(borrow(fd), b""), true, access, value);
     }
     recorder.before_changing(borrow(fd), range.clone(), length_after(call, range))
 }
 
-/// Any extended attribute may be an access control list.
-fn access_changed_by(call: Syscall) -> Option<Access> {
-    match call.number {
-        SYS_chown | SYS_lchown | SYS_fchown | SYS_fchownat => Some(Access::Owner),
-        SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_fchmodat2 | SYS_setxattr | SYS_lsetxattr
-        | SYS_fsetxattr | SYS_removexattr | SYS_lremovexattr | SYS_fremovexattr => Some(Access::Mode),
-        _ => None,
-    }
+/// With the permission bits or the group that it asks for. Any extended attribute may be an access control list.
+fn access_changed_by(call: Syscall) -> Option<(Access, Option<u32>)> {
+    let argument = |index| call.int(index) as u32;
+    Some(match call.number {
+        SYS_chown | SYS_lchown | SYS_fchown => (Access::Owner, Some(argument(2))),
+        SYS_fchownat => (Access::Owner, Some(argument(3))),
+        SYS_chmod | SYS_fchmod => (Access::Mode, Some(argument(1) & 0o777)),
+        SYS_fchmodat | SYS_fchmodat2 => (Access::Mode, Some(argument(2) & 0o777)),
+        SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr | SYS_removexattr | SYS_lremovexattr
+        | SYS_fremovexattr => (Access::Mode, None),
+        _ => return None,
+    })
 }
 
 /// What the call does to the length of the file in which it changes `range`.
@@ -153,8 +154,8 @@ fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Re
         SYS_fchownat => !stops_at_link(4),
         _ => true,
     };
-    if let Some(access) = access_changed_by(call) {
-        recorder.before_granting(path, follows, access)?;
+    if let Some((access, value)) = access_changed_by(call) {
+        return recorder.before_granting(path, follows, access, value);
     }
     match call.number {
         SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => {
@@ -175,10 +176,7 @@ fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Re
         }
         SYS_truncate => recorder.before_writing_at(path, call.args[1] as u64..u64::MAX),
         _ if !follows => recorder.before_touching(path),
-        SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_fchownat | SYS_setxattr
-        | SYS_removexattr | SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => {
-            recorder.before_writing_at(path, NO_BYTES)
-        }
+        SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => recorder.before_writing_at(path, NO_BYTES),
         _ => Ok(()),
     }
 }

@@ -7,6 +7,7 @@
 pub mod calls;
 pub mod moved;
 pub mod others;
+mod servers;
 pub mod shared_offsets;
 pub mod times;
 pub mod unsynced;
@@ -89,10 +90,18 @@ impl Session<'_> {
 
     pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, bytes: &[u8]) {
         self.list_before_change(fd);
-        self.await_lease_keeping(|recorder| {
-            recorder.before_logging(borrow(fd), || bytes.into())?;
-            recorder.before_appending(borrow(fd), bytes.len() as u64)
-        });
+        self.await_lease_keeping(|recorder| recorder.before_appending(borrow(fd), bytes.len() as u64));
+    }
+
+    /// The same for all that may be stored in a mapping of `range`.
+    pub(crate) fn await_lease_to_store(&mut self, fd: RawFd, range: Range<u64>) {
+        self.list_before_change(fd);
+        self.await_lease_keeping(|recorder| recorder.before_storing(borrow(fd), range.clone()));
+    }
+
+    /// The same for a call that reaches a server.
+    pub(crate) fn await_lease_to_ask(&mut self, call: Syscall) {
+        self.await_lease_keeping(|recorder| servers::keep_for(recorder, call));
     }
 
     /// Makes a resume refuse, because of a change that no record can take back.

@@ -180,6 +180,7 @@ fn answer(call: Syscall) -> Option<Returned> {
 /// The result is the call's, if it must not be made.
 pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     writing_through::note_system(board, call);
+    note_closing(call);
     // A record of how a file was must not come late either, and making one may take long.
     await_lease(board, call);
     crate::unwatched::before(board, call);
@@ -189,6 +190,19 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
         crate::files::inventory::Election::of(board, call)
             .map(|election| election.hold(board, board.cut(), false))
     })
+}
+
+/// The process has finished with the files that this call closes.
+fn note_closing(call: Syscall) {
+    let descriptors = match call.number {
+        SYS_close => call.int(0)..=call.int(0),
+        SYS_dup2 | SYS_dup3 => call.int(1)..=call.int(1),
+        SYS_execve | SYS_execveat | SYS_exit_group => 0..=RawFd::MAX,
+        _ => return,
+    };
+    if let Ok(Some(recorder)) = UNDO_RECORDER.try_lock().as_deref_mut() {
+        recorder.before_closing(descriptors);
+    }
 }
 
 pub fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {

@@ -131,7 +131,9 @@ impl Mirror {
             };
             call.args[index] = buffers.push_mut((index, bytes)).1.as_mut_ptr() as usize;
         }
-        if arguments.contains(&Path) || matches!(call.number, SYS_bind | SYS_getcwd) {
+        if arguments.contains(&Path)
+            || matches!(call.number, SYS_bind | SYS_connect | SYS_sendto | SYS_getcwd)
+        {
             crate::outage::patiently(|_| rustix::process::chdir(format!("/proc/{}/cwd", tracee.0))).ok()?;
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(tracee.status("Umask:", 8)?));
         }
@@ -161,7 +163,7 @@ impl Mirror {
         } else if let Some(what) = trail::judge(self.call).ok()? {
             crate::script::before_change(&what);
         }
-        if self.call.number == SYS_bind {
+        if matches!(self.call.number, SYS_bind | SYS_connect | SYS_sendto) {
             crate::undoing::others::keep_for(board, self.call);
         }
         Some(Verdict::Pass)

@@ -36,6 +36,11 @@ impl UndoRecorder {
         self.before_changing(file, range.clone(), Length::after(&range))
     }
 
+    /// Anything may be stored in `range` from now on, through a mapping.
+    pub fn before_storing(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<()> {
+        self.before_changing(file, range, Length::Same)
+    }
+
     /// Up to `len` bytes are about to be appended.
     pub fn before_appending(&mut self, file: BorrowedFd, len: u64) -> Result<()> {
         self.before_changing(file, 0..0, Length::Plus(len))
@@ -43,9 +48,8 @@ impl UndoRecorder {
 
     /// The bytes in `range` are about to change or go, with this effect on the `length`.
     pub fn before_changing(&mut self, file: BorrowedFd, range: Range<u64>, length: Length) -> Result<()> {
-        if length == Length::AtLeast(range.end) && !range.is_empty() {
-            self.note_in_log(file, |_| crate::common_logs::Append::at(range.clone()))?;
-        }
+        // Nothing shows when the stores to a mapping have ended.
+        let descriptor = Some(file).filter(|_| length != Length::Same || range.is_empty());
         let mut is_kept = |device| {
             let volume = *self.volumes.get(&device)?;
             let id = volume.identify(file).ok()?;
@@ -61,6 +65,8 @@ impl UndoRecorder {
                     && !may_cut
                     && old
                         .is_none_or(|old| self.has_records_for(id, &old) && self.note_range(id, old).is_ok())
+                    && (volume.reach != Reach::Within
+                        || descriptor.is_some_and(|it| self.goes_on_writing(id, it)))
                     && self.add_to_share(id, file, range.start, length, !volume.outlasts_marks),
             )
         };
@@ -68,7 +74,9 @@ impl UndoRecorder {
             Err(Errno::BADF) => Ok(()),
             Ok((kind, ..)) if !kind.is_file() && !kind.is_dir() => Ok(()),
             Ok((FileType::RegularFile, device, _)) if is_kept(device) == Some(true) => Ok(()),
-            _ => self.durably(|recorder| recorder.keep_change(follow(&At(file, b"").path())?, range, length)),
+            _ => self.durably(|recorder| {
+                recorder.keep_writing(follow(&At(file, b"").path())?, range, length, descriptor)
+            }),
         }
     }
 
@@ -82,7 +90,7 @@ impl UndoRecorder {
                 recorder
                     .at_names([at], UndoRecorder::follow_links, |recorder, [path]| recorder.meet_at(path))?;
             }
-            recorder.keep_change(follow(&at.path())?, range.clone(), Length::after(&range))?;
+            recorder.keep_writing(follow(&at.path())?, range.clone(), Length::after(&range), None)?;
             // By the time of the call the path may lead to another file. The next write will then find that short.
             recorder.files.clear();
             Ok(())
@@ -91,16 +99,35 @@ impl UndoRecorder {
 
     /// The attributes of what `at` names are about to change, even if that is a symbolic link.
     pub fn before_touching(&mut self, at: At) -> Result<()> {
-        self.durably(|recorder| recorder.keep_change(look(&at.path())?, 0..0, Length::Same))
+        self.durably(|recorder| recorder.keep_writing(look(&at.path())?, 0..0, Length::Same, None))
     }
 
-    fn keep_change(&mut self, seen: Option<Seen>, range: Range<u64>, length: Length) -> Result<()> {
+    /// For a change that gives a file a new time of modification, through the program's `descriptor` or otherwise.
+    pub(super) fn keep_writing(
+        &mut self,
+        seen: Option<Seen>,
+        range: Range<u64>,
+        length: Length,
+        descriptor: Option<BorrowedFd>,
+    ) -> Result<()> {
         let Some(seen) = seen else { return Ok(()) };
+        self.keep_change(&seen, range, length)?;
+        if !seen.kind.is_file() {
+            return Ok(());
+        }
+        // An empty file has nobody's edit in it.
+        if descriptor.is_some() || length != Length::Exactly(0) {
+            self.mark_writer(&seen, descriptor)?;
+        }
+        self.volume(&seen).and_then(|volume| self.sync_marks(volume))
+    }
+
+    pub(super) fn keep_change(&mut self, seen: &Seen, range: Range<u64>, length: Length) -> Result<()> {
         match seen.kind {
-            FileType::RegularFile => self.keep_with_share(&seen, range, length),
+            FileType::RegularFile => self.keep_with_share(seen, range, length),
             FileType::CharacterDevice | FileType::BlockDevice => Ok(()),
             _ if !range.is_empty() => Ok(()),
-            _ => self.locate(&seen)?.map_or(Ok(()), |path| self.keep_every_name(&seen, &path)),
+            _ => self.locate(seen)?.map_or(Ok(()), |path| self.keep_every_name(seen, &path)),
         }
     }
 
@@ -217,7 +244,6 @@ impl UndoRecorder {
                 if reach == Reach::Beyond {
                     return self.note_on_own_disk(&path, true, Fate::Changed).map(|()| None);
                 }
-                self.note(&Record::NotesAccess)?;
                 let attributes = Attributes::of(seen.file.as_fd(), &status)?;
                 let (names, len) = (status.stx_nlink, status.stx_size);
                 self.propose(Record::File(Original { id, path, is_path_true, names, len, attributes }))?

@@ -6,7 +6,7 @@
 //! The recorder only reads the program's files, so nothing about them shows that there is an archive. What would be lost
 //! is copied. It runs in the middle of a program's system call, and goes nowhere near the C library's files or `errno`.
 
-mod access;
+pub(crate) mod access;
 pub(crate) mod apart;
 mod contents;
 mod looking;
@@ -14,6 +14,7 @@ mod meeting;
 mod names;
 pub(crate) mod ranges;
 pub(crate) mod shares;
+pub(crate) mod writers;
 
 pub(crate) use contents::cut_short;
 pub use looking::At;
@@ -21,13 +22,16 @@ pub(crate) use looking::{Seen, found, glance, look, refresh, through};
 pub use names::Move;
 pub use shares::Length;
 
-use crate::record::{Id, Key, Record, Was};
+use crate::record::{Id, Key, Record, Was, key_of_name};
 use crate::undo_log::UndoLog;
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+
+/// The ending of the mark of an address.
+const SERVED: &str = "served";
 
 /// Bounds the memory of a program that changes ever more files. Whatever is forgotten is on the undo log.
 const MOST_REMEMBERED: usize = 1 << 14;
@@ -39,8 +43,7 @@ pub struct UndoRecorder {
     undo_log: UndoLog,
     spans_hosts: bool,
     may_be_remote: bool,
-    /// They are read as the undo log is made.
-    common_logs: Option<BTreeSet<crate::identity::FileId>>,
+    has_made_undo_log: bool,
     /// Whether the change in hand depends on a record that may not last yet.
     owes_sync: bool,
     untallied: Vec<Key>,
@@ -52,6 +55,7 @@ pub struct UndoRecorder {
     /// Each with the token that is in its mark's name. `None` for a file that no roll-back will look at.
     shares: BTreeMap<Id, Option<(Key, shares::Share)>>,
     writes: BTreeMap<Id, ranges::Writes>,
+    writers: BTreeMap<(std::os::fd::RawFd, Id), writers::Writer>,
     /// See [`ranges::cache_of`].
     marks_cached_by: Option<Key>,
     /// How many truncations it has marked.
@@ -101,6 +105,22 @@ impl UndoRecorder {
         self.durably(|recorder| recorder.note_unseen(what))
     }
 
+    /// The job is about to listen at this local `address`.
+    pub fn before_serving(&mut self, address: &[u8]) -> Result<()> {
+        self.durably(|recorder| recorder.mark_name(address, SERVED))
+    }
+
+    /// It is about to send something to `address`. Unless it listens there itself, that cannot be taken back.
+    pub fn before_asking(&mut self, address: &[u8], what: &str) -> Result<()> {
+        if self.present.contains(&Record::Unseen(what.into()).key()) {
+            return Ok(());
+        }
+        self.durably(|recorder| match fs::lstat(recorder.path_of_mark(key_of_name(address), SERVED)) {
+            Ok(_) => Ok(()),
+            Err(_) => recorder.note_unseen(what.into()),
+        })
+    }
+
     fn note_unseen(&mut self, what: String) -> Result<()> {
         self.note(&Record::Unseen(what))
     }
@@ -112,15 +132,15 @@ impl UndoRecorder {
         {
             (self.names, self.files, self.present, self.marked, self.shares) = Default::default();
             self.writes.clear();
+            self.writers.clear();
         }
         self.thread = rustix::thread::gettid().as_raw_pid();
         apart::run(|| {
             self.in_own_directory(|recorder| {
-                if recorder.common_logs.is_none() {
+                if !recorder.has_made_undo_log {
                     recorder.undo_log.create()?;
                     recorder.marks_cached_by = ranges::cache_of(&recorder.undo_log.path)?;
-                    let job = recorder.undo_log.path.ancestors().nth(2).unwrap_or(&recorder.undo_log.path);
-                    recorder.common_logs = Some(crate::common_logs::listed_in(job)?);
+                    recorder.has_made_undo_log = true;
                 }
                 keep(recorder)?;
                 recorder.sync()

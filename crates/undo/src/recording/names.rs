@@ -82,7 +82,12 @@ impl UndoRecorder {
                             recorder.mark_as_new(&seen)?;
                             // It may have been filled, unseen, while it had no name.
                             if let Some(status) = seen.status()?.filter(|it| it.stx_nlink == 0) {
-                                recorder.keep_with_share(&seen, 0..0, Length::Plus(status.stx_size))?;
+                                recorder.keep_writing(
+                                    Some(seen),
+                                    0..0,
+                                    Length::Plus(status.stx_size),
+                                    None,
+                                )?;
                             }
                         }
                     }

@@ -1,11 +1,10 @@
-//! Which of a file's old bytes the job writes over. A roll-back puts back only those, so that anybody else's edits stay.
+//! Which of a file's old bytes the job writes over. A roll-back refuses if any others have changed.
 //!
 //! A process's first writes to a file, and its long ones, each get a [`Record::Written`]. That costs syncs, so the others
 //! get marks, until there are enough of those for a record.
 //!
 //! ```text
 //! SHELF/marks/FILE.100.8.64.3.run   the job writes this [`Run`]. The mark is renamed as the run grows
-//! SHELF/marks/FILE.dated            its time is about that of the job's latest change to the file
 //! ```
 //!
 //! A power cut can lose a mark and keep its write. So a [`Record::Marked`] first names the block, and the cache.
@@ -14,17 +13,12 @@ use super::UndoRecorder;
 use super::shares::key_of_share;
 use crate::record::{BLOCK, Id, Key, Record, Run, digest};
 use rangemap::RangeSet;
-use rustix::fs::{self, AtFlags, CWD, Timespec, Timestamps};
+use rustix::fs;
 use rustix::io::Result;
-use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 pub const RUN: &str = "run";
-pub const DATED: &str = "dated";
-/// While the job changes a file, it renews the date this often.
-pub const DATED_EVERY: Duration = Duration::from_millis(500);
 
 pub const UNKNOWN_CACHE: Key = 0;
 
@@ -40,7 +34,6 @@ pub struct Writes {
     count: usize,
     /// Those that have marks.
     runs: Vec<Run>,
-    dated: Option<Duration>,
 }
 
 /// Stands for the mount whose cache has new `marks`, which a power cut or a disk's failure empties. `None` if they are in no such
@@ -124,11 +117,6 @@ impl UndoRecorder {
     pub(super) fn note_range(&mut self, id: Id, range: Range<u64>) -> Result<()> {
         // After an error, all is noted anew.
         let mut writes = self.writes.remove(&id).unwrap_or_default();
-        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
-        if writes.dated.is_none_or(|then| now.abs_diff(then) > DATED_EVERY) {
-            self.date(id)?;
-            writes.dated = Some(now);
-        }
         if !writes.has(&range) {
             if writes.takes_mark_for(&range) {
                 self.records_for_mark(id, &range).iter().try_for_each(|it| self.note(it))?;
@@ -144,13 +132,6 @@ impl UndoRecorder {
         }
         self.writes.insert(id, writes);
         Ok(())
-    }
-
-    fn date(&self, id: Id) -> Result<()> {
-        let (key, now) = (key_of_share(id.file), Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW });
-        let times = Timestamps { last_access: now, last_modification: now };
-        fs::utimensat(CWD, self.path_of_mark(key, DATED), &times, AtFlags::SYMLINK_NOFOLLOW)
-            .or_else(|_| self.mark(key, DATED, b"-").map(drop))
     }
 
     /// Processes that write the same run share its mark. Whoever takes that away has put more in its place.

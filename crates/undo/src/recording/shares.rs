@@ -1,7 +1,7 @@
 //! Tells the job's share of a file's length, or of a new directory, from what somebody else has added.
 //!
 //! ```text
-//! SHELF/marks/FILE.TOKEN.120.0.0.9.129.false.true.share one process's [`Share`]. It renames this before it adds to that
+//! SHELF/marks/FILE.TOKEN.120.0.0.9.false.true.share one process's [`Share`]. It renames this before it adds to that
 //! SHELF/marks/FILE.STATE.cut                   a link to how many bytes are cut off the file, which has this [`state`]
 //! SHELF/marks/FILE.120.remade                  a roll-back has made the file again, with 120 bytes
 //! SHELF/marks/FILE.PID.120.loading             the dynamic loader may have written to it, unseen, since it had 120 bytes
@@ -12,9 +12,7 @@
 //! Each comes before its change, so they may say too much. A lost one leaves a roll-back with a refusal, or a looser count.
 
 use super::UndoRecorder;
-use super::looking::{Reach, Seen, found, glance};
-use crate::common_logs::{APPENDS, Append};
-use crate::frames::frame;
+use super::looking::{Reach, Seen, Volume, found, glance};
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, digest, key_of_name};
 use crate::{At, directory};
@@ -66,8 +64,6 @@ pub struct Share {
     reach: u64,
     /// The least length that it saw.
     least: u64,
-    /// Where the file ended after its latest addition, by the length that it saw.
-    end: u64,
     has_truncated: bool,
     /// Each write began at the length that it saw. Otherwise that may have been stale, and `grown` misses what was refilled.
     is_in_order: bool,
@@ -82,7 +78,6 @@ impl Default for Share {
             grown: 0,
             reach: 0,
             least: u64::MAX,
-            end: 0,
             has_truncated: false,
             is_in_order: true,
             cut_to: None,
@@ -101,9 +96,7 @@ impl Share {
         }
         match length {
             Length::Same => {}
-            Length::Plus(more) => {
-                (self.appended, self.end) = (self.appended.saturating_add(more), seen.saturating_add(more));
-            }
+            Length::Plus(more) => self.appended = self.appended.saturating_add(more),
             // Rounding spares a large file that is rewritten in place a mark for each write.
             Length::AtLeast(end) if (BLOCK..=seen).contains(&end) && end > self.reach => {
                 self.reach = end.next_power_of_two().min(seen);
@@ -111,7 +104,6 @@ impl Share {
             Length::AtLeast(end) | Length::Exactly(end) => {
                 self.grown = self.grown.saturating_add(end.saturating_sub(seen));
                 self.reach = self.reach.max(end);
-                self.end = self.end.max(if end > seen { end } else { 0 });
                 self.cut_to = (length == Length::Exactly(end)).then_some(end);
                 self.has_truncated |= self.cut_to.is_some();
             }
@@ -124,7 +116,6 @@ impl Share {
         self.grown = self.grown.saturating_add(other.grown);
         self.reach = self.reach.max(other.reach);
         self.least = self.least.min(other.least);
-        self.end = self.end.max(other.end);
         self.has_truncated |= other.has_truncated;
         self.is_in_order &= other.is_in_order;
     }
@@ -140,32 +131,29 @@ impl Share {
         grown.min(kept.max(self.reach)).saturating_add(self.appended).min(net)
     }
 
-    pub fn is_within_appends(self, len: u64) -> bool {
-        self.appended.saturating_add(self.grown) <= len && !self.has_truncated
+    pub fn has_truncated(self) -> bool {
+        self.has_truncated
     }
 
-    /// All that the job has added to a file of `old` bytes, if nobody else's came before or between.
-    pub fn unbroken(self, old: u64) -> Option<Range<u64>> {
-        let added = self.appended.saturating_add(self.grown);
-        (!self.has_truncated && old.saturating_add(added) == self.end).then_some(old..self.end)
+    /// Whether none of it can be in a file that had `old` bytes, and has `now`: it added nothing, or only beyond those.
+    pub fn is_gone(self, old: u64, now: u64) -> bool {
+        !self.has_truncated && (self.appended == 0 && self.grown == 0 || now < old && self.least >= old)
     }
 
     fn name(self, token: Key) -> String {
-        let Share { appended, grown, reach, least, end, has_truncated, is_in_order, .. } = self;
-        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{end}.{has_truncated}.{is_in_order}.{SHARE}")
+        let Share { appended, grown, reach, least, has_truncated, is_in_order, .. } = self;
+        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{has_truncated}.{is_in_order}.{SHARE}")
     }
 
     pub fn parse(fields: &[&str]) -> Option<Share> {
-        let &[appended, grown, reach, least, end, has_truncated, is_in_order] = fields else { return None };
-        let [appended, grown, reach, least, end] =
-            [appended, grown, reach, least, end].map(|it| it.parse().ok());
+        let &[appended, grown, reach, least, has_truncated, is_in_order] = fields else { return None };
+        let [appended, grown, reach, least] = [appended, grown, reach, least].map(|it| it.parse().ok());
         let has_truncated = has_truncated.parse().ok()?;
         Some(Share {
             appended: appended?,
             grown: grown?,
             reach: reach?,
             least: least?,
-            end: end?,
             has_truncated,
             is_in_order: is_in_order.parse().ok()?,
             cut_to: None,
@@ -200,38 +188,6 @@ fn cached_len(file: BorrowedFd) -> Result<u64> {
 }
 
 impl UndoRecorder {
-    /// `bytes` are about to be appended. It comes before the other records of that, and matters for a [common log](crate::common_logs).
-    pub fn before_logging(&mut self, file: BorrowedFd, bytes: impl FnOnce() -> Vec<u8>) -> Result<()> {
-        self.note_in_log(file, |len| Append::of(&bytes(), len))
-    }
-
-    /// `append` is given the file's length.
-    pub(super) fn note_in_log(&mut self, file: BorrowedFd, append: impl FnOnce(u64) -> Append) -> Result<()> {
-        if self.common_logs.as_ref().is_some_and(|logs| logs.is_empty()) {
-            return Ok(());
-        }
-        let Ok((fs::FileType::RegularFile, _, inode)) = glance(file) else { return Ok(()) };
-        if self.common_logs.is_none() {
-            self.durably(|_| Ok(()))?;
-        }
-        let mut logs = self.common_logs.iter().flatten();
-        let Some(&id) = logs.find(|&&it| it.inode == inode && FileId::of(file) == Ok(it)) else {
-            return Ok(());
-        };
-        let entry = frame(&append(cached_len(file)?));
-        self.durably(|recorder| {
-            // Appends from two clients of NFS can overlap.
-            let path = recorder
-                .path_of_mark(key_of_share(id), &format!("{:032x}.{APPENDS}", digest(&crate::boot_id()?)));
-            let flags = fs::OFlags::CREATE | fs::OFlags::WRONLY | fs::OFlags::APPEND | fs::OFlags::CLOEXEC;
-            let list = fs::open(path, flags, fs::Mode::RUSR | fs::Mode::WUSR)?;
-            match rustix::io::write(&list, &entry)? == entry.len() {
-                true => fs::fdatasync(list),
-                false => Err(rustix::io::Errno::NOSPC),
-            }
-        })
-    }
-
     /// A program is about to start with this as its `stderr`, where the dynamic loader complains by its own system calls.
     pub fn before_loading(&mut self, errors: BorrowedFd) -> Result<()> {
         let Some((key, kind)) = loading(errors) else { return Ok(()) };
@@ -281,6 +237,11 @@ impl UndoRecorder {
             self.mark(key_of_share(id.file), &share.name(token), b"-")?;
             self.shares.insert(id, Some((token, share)));
         }
+        Ok(())
+    }
+
+    /// Comes after the marks of a change on that file system.
+    pub(super) fn sync_marks(&self, volume: Volume) -> Result<()> {
         if volume.outlasts_marks { directory::sync(&self.undo_log.marks()) } else { Ok(()) }
     }
 

@@ -2,18 +2,16 @@
 
 use super::past::File;
 use super::{OnDoubt, Rolling};
-use crate::record::{Access, BLOCK, Record, digest};
+use crate::record::{Access, BLOCK, Record};
 use crate::{Error, as_path, step};
 use regrow_nfs::OpenFresh;
 use std::fs::{self, OpenOptions, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
 /// Of a larger file only the parts that are written over or cut off are set aside.
 const LARGEST_COPIED_ASIDE: u64 = 16 << 20;
-const UNSAVED: &str = "unsaved";
 
 impl Rolling<'_> {
     pub(super) fn restore_contents(&mut self) -> Result<(), Error> {
@@ -22,27 +20,27 @@ impl Rolling<'_> {
             let is_back =
                 |path: &&Vec<u8>| self.past.stays(file, path) || self.report.put_back.contains(as_path(path));
             let Some(path) = file.names.iter().find(is_back).map(|it| as_path(it)) else { continue };
-            if !is_remade {
-                self.restore_bytes(file, path)?;
-            }
-            // An edit must still show in the file's times.
-            let is_edited = self.report.edited.contains(path);
-            finish(file, path, is_edited).map_err(Error::io("put back", path))?;
-            self.changed.extend((!is_edited).then_some((path, file.original.attributes.changed)));
+            let mark = if is_remade { None } else { self.restore_bytes(file, path)? };
+            finish(file, path).map_err(Error::io("put back", path))?;
+            // Only its owner can give a file its old time.
+            let is_as_at_cut =
+                |it: fs::Metadata| (it.mtime(), it.mtime_nsec() as u32) == file.original.attributes.modified;
+            let _ = mark.filter(|_| regrow_nfs::metadata(path).is_ok_and(is_as_at_cut)).map(fs::remove_file);
+            self.changed.insert(path, file.original.attributes.changed);
         }
         Ok(())
     }
 
-    fn restore_bytes(&mut self, file: &File, path: &Path) -> Result<(), Error> {
+    /// If it has written, it returns its mark.
+    fn restore_bytes(&mut self, file: &File, path: &Path) -> Result<Option<PathBuf>, Error> {
         let found = regrow_nfs::metadata(path).map_err(Error::io("look at", path))?;
         let mut changed = Vec::new();
         for index in file.blocks_from(0).filter(|&index| file.has_block(index)) {
-            let versions = self.past.versions(file, path, index).map_err(Error::io("put back", path))?;
-            changed.extend((versions.wanted() != versions.now).then_some(index));
-            self.report.edited.extend((versions.wanted() != versions.old).then(|| path.into()));
+            let [now, old] = self.past.versions(file, path, index).map_err(Error::io("put back", path))?;
+            changed.extend((now != old).then_some(index));
         }
         if found.len() == file.original.len && changed.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         self.set_aside(file, path, found.len(), &changed)?;
         // What it held at the cut may have been private.
@@ -56,21 +54,23 @@ impl Rolling<'_> {
             step().map_err(Error::io("put back", path))?;
             let _ = fs::set_permissions(path, Permissions::from_mode(mode));
         }
+        let mark =
+            self.past.mark_as_writer(file.original.id.file, path.as_os_str().as_encoded_bytes(), false);
         let write = |opened: fs::File| {
             for index in changed {
-                let versions = self.past.versions(file, path, index)?;
-                write_block(&opened, found.len(), index, versions.wanted())?;
+                write_block(&opened, found.len(), index, &self.past.block(file, index)?)?;
             }
             step()?;
-            opened.set_len(file.original.len)
+            let most = if self.on_doubt == OnDoubt::Refuse { file.len_now } else { found.len() };
+            let has_grown = regrow_nfs::metadata(path)?.len() > most.max(file.original.len);
+            if has_grown { Ok(false) } else { opened.set_len(file.original.len).map(|()| true) }
         };
-        OpenOptions::new()
-            .write(true)
-            .open_fresh(path)
-            .and_then(write)
-            .map_err(Error::io("put back", path))?;
+        let opened = OpenOptions::new().write(true).open_fresh(path);
+        if !opened.and_then(write).map_err(Error::io("put back", path))? {
+            return Err(Error::Growing(path.into()));
+        }
         self.report.put_back.insert(path.into());
-        Ok(())
+        Ok(mark)
     }
 
     /// Copies what is about to go, in case somebody has edited the job's own bytes. With no sign of that, it needs no room.
@@ -82,32 +82,7 @@ impl Rolling<'_> {
                     && (len <= file.original.len || self.aside.copy_end(path, file.original.len)?)
             }
         };
-        if had_room {
-            return Ok(());
-        }
-        // The next roll-back must not take this one's writes for an edit.
-        let mark =
-            self.past.undo_logs[0].marks().join(format!("{:032x}.{UNSAVED}", digest(&file.original.id)));
-        if self.on_doubt == OnDoubt::Refuse
-            && file.is_edited_later(path, Duration::ZERO)
-            && !regrow_nfs::exists(&mark)
-        {
-            return Err(Error::NoRoom(path.into()));
-        }
-        let _ = self.past.undo_logs[0].create().map(|()| fs::File::create(mark));
-        self.report.unsaved.insert(path.into());
-        Ok(())
-    }
-
-    pub(super) fn restore_common_logs(&mut self) -> Result<(), Error> {
-        for (path, (len, appends)) in self.past.common_logs.iter().filter(|(_, (_, it))| !it.is_empty()) {
-            let had_room = self.aside.copy_end(path, *len)?;
-            if !had_room && self.on_doubt == OnDoubt::Refuse {
-                return Err(Error::NoRoom(path.clone()));
-            }
-            self.undo.take_out(path, (self.past.undo_logs[0].cut, *len), appends, had_room)?;
-            self.report.put_back.insert(path.clone());
-        }
+        self.report.unsaved.extend((!had_room).then(|| path.into()));
         Ok(())
     }
 
@@ -131,13 +106,9 @@ fn write_block(file: &fs::File, len: u64, index: u64, bytes: &[u8]) -> io::Resul
 }
 
 /// Restores the attributes, and syncs. An earlier roll-back may have been cut short just before this.
-fn finish(file: &File, path: &Path, is_edited: bool) -> io::Result<()> {
+fn finish(file: &File, path: &Path) -> io::Result<()> {
     step()?;
     let opened = regrow_nfs::open(path);
-    let mut attributes = file.original.attributes.clone();
-    if is_edited {
-        attributes.modified = regrow_nfs::metadata(path).map(|it| (it.mtime(), it.mtime_nsec() as u32))?;
-    }
-    attributes.restore(path)?;
+    file.original.attributes.restore(path)?;
     opened.or_else(|_| OpenOptions::new().write(true).open_fresh(path))?.sync_all()
 }

@@ -85,8 +85,7 @@ impl Past {
                 ));
             }
         }
-        doubts.extend(self.added_by_others()?);
-        doubts.extend(self.unclear_edits()?);
+        doubts.extend(self.changed_by_others()?);
         doubts.extend(gone.into_iter().map(|path| moved_or_deleted(path)));
         if doubts.is_empty() || on_doubt == OnDoubt::GoOn { Ok(doubts) } else { Err(Error::Doubtful(doubts)) }
     }

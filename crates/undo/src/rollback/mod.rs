@@ -1,20 +1,19 @@
 //! Takes a job's changes back.
 //!
-//! The records are read and the files looked at before anything is touched (`past`, `search`, `doubts`). Renamed files are
+//! The records are read and the files looked at before anything is touched (`past`, `search`, `doubts`). What the
+//! records do not explain is refused, and never merged (`shares`, `edits`, `access`). Renamed files are
 //! secured (`holding`). Then each name is made to hold what it held (`names`), and each file what it held (`contents`).
 //! Whatever is in the way is set aside (`aside`).
 //! Each step looks at what is there and uses up no record, so a roll-back that is cut short is simply made again.
-//! Only a [common log](crate::common_logs) needs a plan, which the next roll-back finishes first.
-//!
-//! The records of the cut itself stay. They are still true of it, and the resumed job adds to them.
 
+mod access;
 mod aside;
 mod contents;
 mod doubts;
+mod edits;
 mod holding;
 mod names;
 pub(crate) mod past;
-mod ranges;
 mod report;
 mod search;
 mod shares;
@@ -66,23 +65,24 @@ impl Undo {
     /// Afterwards no later cut can be gone back to.
     pub fn roll_back(&self, cut: u64, on_doubt: OnDoubt) -> Result<Report, Error> {
         let mut report = Report::default();
-        self.finish_rewriting_log()?;
         if let Some(mut past) = self.past_at(cut)? {
             past.check(self, on_doubt)?;
             let of_files = past.files.values().flat_map(|file| file.names.iter().chain(&file.places));
-            let logs =
-                Vec::from_iter(past.common_logs.keys().map(|it| it.as_os_str().as_encoded_bytes().to_vec()));
-            self.note_touched(past.names.keys().chain(of_files).chain(&logs))?;
+            self.note_touched(past.names.keys().chain(of_files))?;
             self.set_bound(NEWEST, cut)?;
             past.hold(self)?;
             // A link may have been refused where one was expected.
             let doubts = past.check(self, on_doubt)?;
-            report = Report { doubts, spared: past.spared.clone(), ..Rolling::run(self, &past, on_doubt)? };
+            report = Report { doubts, ..Rolling::run(self, &past, on_doubt)? };
             past.undo_logs[1..].iter().rev().try_for_each(crate::undo_log::UndoLog::remove)?;
-            past.forget_writes(&report.edited)?;
+            past.forget_writes()?;
             // Those who left them are gone. One that stays costs only a needless copy.
             let _ = std::fs::remove_dir_all(past.undo_logs[0].marks());
             past.mark_remade()?;
+            // What is on another computer's disk has not been put back.
+            if !past.has_strays && past.remote.is_empty() {
+                past.undo_logs[0].retire(&self.undo_logs()?)?;
+            }
         }
         let let_go = || {
             unless_gone(std::fs::remove_file(self.directory.join(NEWEST)))?;
@@ -106,7 +106,6 @@ impl Rolling<'_> {
         rolling.remove_later_names()?;
         rolling.restore_names()?;
         rolling.restore_contents()?;
-        rolling.restore_common_logs()?;
         rolling.finish_names()?;
         rolling.restore_times_of_directories()?;
         rolling.report.set_aside_in = rolling.aside.finish()?;

@@ -2,7 +2,7 @@
 //!
 //! What has no record at one cut was unchanged until the next. So of all the records of a thing, the earliest counts.
 
-use super::ranges::Overwritten;
+use super::edits::Overwritten;
 use super::shares::Shares;
 use crate::attributes::Attributes;
 use crate::identity::FileId;
@@ -18,7 +18,6 @@ use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
 
 pub struct Name {
     pub was: Was,
@@ -40,6 +39,8 @@ pub struct File {
     pub names: BTreeSet<Vec<u8>>,
     /// Its names now, as far as they are known. While records are read, those that it may have.
     pub places: BTreeSet<Vec<u8>>,
+    /// Before anything is checked or touched.
+    pub len_now: u64,
     /// It has lost bytes that no record has. That is no harm to a file which was made after the cut.
     is_cut_short: bool,
 }
@@ -61,11 +62,10 @@ pub struct Past {
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
     pub shares: Shares,
-    notes_access: bool,
-    /// Logs that the job has added to, and that stay as they are.
-    pub spared: BTreeSet<PathBuf>,
-    /// Those that lose only the job's appends, with their lengths at the cut.
-    pub common_logs: BTreeMap<PathBuf, (u64, Vec<crate::common_logs::Append>)>,
+    /// Whether it has left anything on a machine's own disk, in a job of several.
+    pub has_strays: bool,
+    /// See [`Undo::alive_at`].
+    pub alive: Option<i64>,
 }
 
 /// What is at `path`, which is not followed if it is a symbolic link.
@@ -112,19 +112,13 @@ impl File {
     pub fn has_block(&self, index: u64) -> bool {
         self.whole.is_some() || self.blocks.contains_key(&index)
     }
-
-    /// The same for a block that it may have gained only by a later cut.
-    pub fn has_old_block(&self, index: u64) -> bool {
-        self.blocks_from(0).contains(&index) && self.has_block(index)
-    }
 }
 
 impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
-        let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
-        let undo_logs = cuts.map(|cut| undo.undo_log(cut)).collect();
-        let (names, files, entered, modified, mounts, remote, unseen, shares, spared, common_logs) =
-            Default::default();
+        let later = undo.undo_logs()?.into_iter().filter(|it| it.cut > cut);
+        let undo_logs = [undo.undo_log(cut)].into_iter().chain(later).collect();
+        let (names, files, entered, modified, mounts, remote, unseen, shares) = Default::default();
         let mut past = Past {
             undo_logs,
             names,
@@ -135,9 +129,8 @@ impl Past {
             remote,
             unseen,
             shares,
-            notes_access: false,
-            spared,
-            common_logs,
+            has_strays: false,
+            alive: undo.alive,
         };
         past.shares.is_interrupted = undo.bound(crate::NEWEST)?.is_some();
         (0..past.undo_logs.len()).try_for_each(|undo_log| past.add(undo_log))?;
@@ -176,7 +169,9 @@ impl Past {
                 ));
             }
         }
-        for file in files.values_mut().filter(|_| past.notes_access) {
+        for file in files.values_mut() {
+            let now = file.places.first().and_then(|it| regrow_nfs::metadata(as_path(it)).ok());
+            file.len_now = now.map_or(0, |it| it.len());
             file.settle_access().map_err(Error::io("look at", as_path(&file.original.path)))?;
         }
         past.files = files;
@@ -218,12 +213,11 @@ impl Past {
                     file.overwritten.surely.extend(runs.into_iter().flat_map(Run::pieces));
                 }
                 Record::Marked(id, block, cached_by) => {
-                    let has_marks = self.shares.dates.contains_key(&key_of_share(id.file))
+                    let has_marks = self.shares.writers.contains_key(&key_of_share(id.file))
                         && (cached_by.is_none() || cached_by == this_cache);
                     let file = self.files.get_mut(&id).filter(|_| !has_marks);
                     file.map(|file| file.overwritten.perhaps.insert(block));
                 }
-                Record::NotesAccess => self.notes_access = true,
                 Record::Granted(id, access, before) => {
                     self.files.get_mut(&id).map(|file| file.granted.entry(access).or_insert(before));
                 }
@@ -244,6 +238,7 @@ impl Past {
                         names,
                         places,
                         overwritten: Overwritten::default(),
+                        len_now: 0,
                         is_cut_short: false,
                     });
                     file.is_cut_short |= !file.can_grow_from(len);
@@ -258,6 +253,7 @@ impl Past {
                 // Whatever is there now may have been given names in the instant in which it was moved.
                 Record::Listed(path) => _ = self.names.get_mut(&path).map(|name| name.is_cleared = true),
                 Record::Stray(path, _) => {
+                    self.has_strays = true;
                     self.unseen
                         .insert(format!("the job left {} on a machine's own disk", as_path(&path).display()));
                 }
@@ -268,11 +264,10 @@ impl Past {
                 Record::Unseen(what) => _ = self.unseen.insert(what),
             }
         }
-        let (runs, dates) = (std::mem::take(&mut self.shares.runs), std::mem::take(&mut self.shares.dates));
+        let runs = std::mem::take(&mut self.shares.runs);
         for (id, File { overwritten, .. }) in &mut self.files {
             let key = key_of_share(id.file);
             overwritten.surely.extend(runs.get(&key).into_iter().flatten().copied().flat_map(Run::pieces));
-            overwritten.date = overwritten.date.max(dates.get(&key).copied());
         }
         damaged.map_or(Ok(()), |key| Err(self.damage(index, key)))
     }

@@ -13,12 +13,8 @@ pub struct Report {
     /// These held something that was not there at the cut.
     pub set_aside: BTreeSet<PathBuf>,
     pub set_aside_in: Option<PathBuf>,
-    /// Somebody else's edits in these have stayed.
-    pub edited: BTreeSet<PathBuf>,
     /// There was no room to set aside what the job had written to these.
     pub unsaved: BTreeSet<PathBuf>,
-    /// Logs that the resume prints to, and that ranks and others have both added to.
-    pub spared: BTreeSet<PathBuf>,
     /// What could not be taken back, which the user has accepted. Each continues "after the archive".
     pub doubts: BTreeSet<String>,
 }
@@ -37,27 +33,15 @@ impl Report {
             };
             lines.push(format!("set aside {what} in {directory}, which you may delete"));
         }
-        if !self.edited.is_empty() {
-            lines.push(format!(
-                "kept what something other than the job has edited in {}",
-                some_paths(&self.edited)
-            ));
-        }
         if !self.unsaved.is_empty() {
             lines.push(format!(
                 "kept no copy of what the job had written to {} after the archive, for lack of room",
                 some_paths(&self.unsaved)
             ));
         }
-        if !self.spared.is_empty() {
-            lines.push(format!(
-                "left {} whole, since it is this command's log too. What ranks added after the archive will appear there again",
-                some_paths(&self.spared)
-            ));
-        }
         if !self.doubts.is_empty() {
             lines.push(format!(
-                "warning: after the archive {}. That has NOT been taken back. Check the files concerned",
+                "warning: after the archive {}. The job goes on regardless, as you have accepted. Check the files concerned",
                 some_of(&self.doubts, "; ")
             ));
         }

@@ -1,18 +1,21 @@
 //! A roll-back removes only bytes that the job's marks account for. This finds the others.
 
-use super::past::{Past, identify};
-use crate::common_logs::{APPENDS, Append, own_output};
+use super::edits::{Writers, edited};
+use super::past::{File, Past, identify};
+use crate::common_logs::own_output;
 use crate::identity::FileId;
-use crate::record::{Key, Original, Run, Was, key_of_name};
-use crate::recording::ranges::{DATED, RUN};
+use crate::record::{Access, Key, Original, Run, Was, key_of_name};
+use crate::recording::access::GRANTED;
+use crate::recording::ranges::RUN;
 use crate::recording::shares::{
     BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state, state_of,
 };
+use crate::recording::writers::{LEFT, WRITING};
 use crate::{Error, as_path, directory};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// One of these is in each line that the dynamic loader writes.
@@ -34,12 +37,14 @@ pub struct Shares {
     remade: BTreeMap<Key, u64>,
     /// The file's path, and where the dynamic loader may have begun to write.
     loading: BTreeMap<Key, (PathBuf, BTreeSet<u64>)>,
-    appends: BTreeMap<Key, Vec<Append>>,
+    pub writers: BTreeMap<Key, Writers>,
+    /// The modes and groups that the job has given, if they are known, and those that its writers have met.
+    pub granted: BTreeMap<(Key, Access), BTreeSet<Option<u32>>>,
+    pub met: BTreeMap<(Key, Access), BTreeSet<Option<u32>>>,
     made: BTreeSet<Key>,
     brought: BTreeSet<Key>,
-    /// These two are of one undo log, and are taken before the next is read.
+    /// These are of one undo log, and are taken before the next is read.
     pub runs: BTreeMap<Key, Vec<Run>>,
-    pub dates: BTreeMap<Key, std::time::SystemTime>,
     /// A roll-back has been cut short, so a file may be partly put back.
     pub is_interrupted: bool,
 }
@@ -54,6 +59,7 @@ impl Shares {
     fn add(&mut self, marks: &Path, name: &[u8]) -> Option<()> {
         let parts = Vec::from_iter(str::from_utf8(name).ok()?.split('.'));
         let key = Key::from_str_radix(parts[0], 16).ok()?;
+        let made = || Some(regrow_nfs::symlink_metadata(marks.join(as_path(name))).ok()?.mtime());
         match parts[1..] {
             [_, ref fields @ .., SHARE] => self.lengths.entry(key).or_default().add(Share::parse(fields)?),
             [state, CUT] => {
@@ -64,17 +70,26 @@ impl Shares {
             [_, len, LOADING] => {
                 let path = regrow_nfs::read_link(marks.join(as_path(name))).ok()?;
                 self.loading.entry(key).or_insert((path, BTreeSet::new())).1.insert(len.parse().ok()?);
+                self.writers.entry(key).or_default().unfinished.insert(made()?);
             }
-            [_, APPENDS] => {
-                let mut bytes = regrow_nfs::read(marks.join(as_path(name))).ok()?;
-                self.appends.entry(key).or_default().extend(crate::frames::frames::<Append>(&mut bytes));
+            [_, mode, group, ref left @ .., WRITING | LEFT] => {
+                for (access, value) in [(Access::Mode, mode), (Access::Owner, group)] {
+                    self.met.entry((key, access)).or_default().insert(value.parse().ok());
+                }
+                let writers = self.writers.entry(key).or_default();
+                match left {
+                    [seconds, nanoseconds] => {
+                        writers.left.insert((seconds.parse().ok()?, nanoseconds.parse().ok()?))
+                    }
+                    _ => writers.unfinished.insert(made()?),
+                };
+            }
+            [part, value, GRANTED] => {
+                let access = Access::ALL.into_iter().find(|it| format!("{it:?}") == part)?;
+                self.granted.entry((key, access)).or_default().insert(value.parse().ok());
             }
             [start, len, stride, count, RUN] => {
                 self.runs.entry(key).or_default().push(Run::parse([start, len, stride, count])?);
-            }
-            [DATED] => {
-                let mark = regrow_nfs::symlink_metadata(marks.join(as_path(name))).ok()?;
-                self.dates.insert(key, mark.modified().ok()?);
             }
             [MADE] => _ = self.made.insert(key),
             [BROUGHT] => _ = self.brought.insert(key),
@@ -89,11 +104,12 @@ impl Shares {
         cuts.map(|it| it.remove(&state_of(later.len, later.attributes.modified)));
     }
 
-    /// `None` unless they are all that the job has done to the file's length.
-    fn appends_to(&self, id: FileId) -> Option<&[Append]> {
-        let appends = self.appends.get(&key_of_share(id)).map_or(&[][..], Vec::as_slice);
-        let share = self.lengths.get(&key_of_share(id)).copied().unwrap_or_default();
-        share.is_within_appends(appends.iter().map(|it| it.len as u64).sum()).then_some(appends)
+    fn share(&self, id: FileId) -> Share {
+        self.lengths.get(&key_of_share(id)).copied().unwrap_or_default()
+    }
+
+    pub fn has_truncated(&self, id: FileId) -> bool {
+        self.share(id).has_truncated()
     }
 
     /// Whether the file at `path`, which began with `old` bytes, is longer than the job can have made it.
@@ -103,9 +119,11 @@ impl Shares {
         };
         let (len, cuts) = (status.stx_size, self.cuts.get(&key_of_share(id)).into_iter().flatten());
         let made = cuts.filter(|&(&before, _)| before != state(&status) && !self.is_interrupted);
-        let share = self.lengths.get(&key_of_share(id)).copied().unwrap_or_default();
-        let most =
-            share.most(old, Some(len).filter(|_| !self.is_interrupted), made.map(|(_, len)| len).sum());
+        let most = self.share(id).most(
+            old,
+            Some(len).filter(|_| !self.is_interrupted),
+            made.map(|(_, len)| len).sum(),
+        );
         len > most && len - most > self.written_by_loader(id, path)
     }
 
@@ -151,6 +169,7 @@ impl Past {
                     let mark = format!("{:032x}.{}.{REMADE}", key_of_share(id), file.original.len);
                     // Without it a later resume may be refused, which is no reason to refuse this one.
                     let _ = directory::make(&marks).and_then(|_| rustix::fs::symlink("-", marks.join(mark)));
+                    self.mark_as_writer(id, path, true);
                 }
             }
         }
@@ -158,44 +177,64 @@ impl Past {
         Ok(())
     }
 
-    /// Sets the [common `logs`](crate::common_logs) apart that both the job and others have added to. One stays whole if
-    /// the job's part is not known: others' lines are among the job's, and no launcher had printed there before this resume.
+    /// A [launcher's log](crate::common_logs) that others have changed is left as it is. That is right if it has none of the
+    /// job's later lines, as when it has been begun anew.
     pub fn set_logs_apart(&mut self, logs: &BTreeSet<FileId>) {
-        let is_log = |file: &super::past::File| {
-            let (id, path) = (file.original.id.file, &file.original.path);
+        let is_log = |file: &&File| {
+            let (id, len) = (file.original.id.file, file.original.len);
             logs.contains(&id)
-                && (own_output().contains(&id) || self.shares.appends_to(id).is_some())
                 && (file.whole, file.blocks.len()) == (None, 0)
                 && file.names.iter().all(|name| self.is_untouched(name) && file.places.contains(name))
-                && self.shares.has_more(id, path, file.original.len)
+                && (file.len_now < len || self.shares.has_more(id, &file.original.path, len))
         };
-        for id in Vec::from_iter(self.files.values().filter(|it| is_log(it)).map(|it| it.original.id)) {
-            let original = self.files.remove(&id).expect("it was listed").original;
-            let path = as_path(&original.path).into();
-            let unbroken = || {
-                Some(vec![Append::at(
-                    self.shares.lengths.get(&key_of_share(id.file))?.unbroken(original.len)?,
-                )])
-            };
-            match self.shares.appends_to(id.file).map(Vec::from).or_else(unbroken) {
-                Some(appends) => _ = self.common_logs.insert(path, (original.len, appends)),
-                None => _ = self.spared.insert(path),
+        for id in Vec::from_iter(self.files.values().filter(is_log).map(|it| it.original.id)) {
+            let File { original, len_now, .. } = self.files.remove(&id).expect("it was listed");
+            if !self.shares.share(id.file).is_gone(original.len, len_now) {
+                self.unseen.insert(format!(
+                    "the job added to {}, which a launcher prints to as well, and which would stay whole and get those lines again",
+                    as_path(&original.path).display()
+                ));
             }
         }
     }
 
     /// Each continues "after the archive".
-    pub fn added_by_others(&self) -> Result<BTreeSet<String>, Error> {
+    pub fn changed_by_others(&self) -> Result<BTreeSet<String>, Error> {
         let (shares, mut doubts) = (&self.shares, BTreeSet::new());
+        let old_files = BTreeSet::from_iter(self.files.keys().map(|it| it.file));
         // How much of each file stays.
         let mut staying = BTreeMap::new();
         for (id, file) in &self.files {
-            let (path, len) = (as_path(&file.original.path).display(), file.original.len);
-            staying.insert(id.file, len);
-            if file.places.first().is_some_and(|place| shares.has_more(id.file, place, len)) {
+            let Original { len, attributes, .. } = &file.original;
+            staying.insert(id.file, *len);
+            for path in file.names.iter().filter(|it| !file.places.contains(*it)).chain(file.places.first()) {
+                // Another file of the cut keeps its own.
+                if identify(path)?.is_some_and(|(_, now)| now == id.file || !old_files.contains(&now)) {
+                    doubts.extend(self.others_access(path, id.file, attributes)?);
+                }
+            }
+            let Some(place) = file.places.first() else { continue };
+            let path = as_path(&file.original.path);
+            if shares.has_more(id.file, place, *len) {
                 doubts.insert(format!(
-                    "something other than the job seems to have appended to {path}, which goes back to its first {len} bytes"
+                    "something other than the job seems to have appended to {}, which goes back to its first {len} bytes",
+                    path.display()
                 ));
+            } else if self.is_modified_by_others(id.file, place, Some(attributes.modified))?
+                || self.has_others_bytes(file, as_path(place)).map_err(Error::io("read", path))?
+            {
+                doubts.insert(edited(&file.original.path));
+            }
+        }
+        let mut directories = BTreeMap::new();
+        for (path, name) in &self.names {
+            if let Was::Directory(id, attributes) = &name.was {
+                directories.insert(*id, (path, attributes));
+            }
+        }
+        for (&id, &(path, attributes)) in &directories {
+            if identify(path)?.is_some_and(|(_, now)| now == id || !directories.contains_key(&now)) {
+                doubts.extend(self.others_access(path, id, attributes)?);
             }
         }
         // What is set aside, whether each name there must have been marked, and whether the path is new.
@@ -209,6 +248,9 @@ impl Past {
             let (Some((kind, id)), key) = (identify(&path)?, key_of_name(&path)) else { continue };
             let shown = as_path(&path).display();
             if kind.is_dir() {
+                if let Some((_, attributes)) = directories.get(&id) {
+                    doubts.extend(self.others_access(&path, id, attributes)?);
+                }
                 let needs_mark = needs_mark && !shares.brought.contains(&key);
                 let names = directory::list(as_path(&path)).unwrap_or_default();
                 paths
@@ -226,10 +268,14 @@ impl Past {
                 doubts.insert(format!(
                     "something other than the job seems to have made {shown}, which is set aside with the job's new directory"
                 ));
-            } else if shares.has_more(id, &path, remade) && (is_new || !shares.is_interrupted) {
+            } else if !is_new && shares.is_interrupted {
+                // It may be the roll-back's own.
+            } else if shares.has_more(id, &path, remade) {
                 doubts.insert(format!(
                     "something other than the job seems to have appended to {shown}, which is set aside"
                 ));
+            } else if self.is_modified_by_others(id, &path, None)? {
+                doubts.insert(edited(&path));
             }
         }
         // The loader's write is not seen, so it may have come before the file's record, or there may be none.

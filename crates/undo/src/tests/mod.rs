@@ -15,7 +15,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::Write;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -146,6 +146,7 @@ impl World {
             Change::Write(name, start, len) => {
                 let file = self.open(recorder, name, false)?;
                 self.write(recorder, file.as_ref(), start, len)?;
+                close(recorder, file);
             }
             Change::WriteHeld(start, len) => self.write(recorder, self.held.as_ref(), start, len)?,
             Change::Hold(name) => self.held = self.open(recorder, name, false)?,
@@ -153,6 +154,7 @@ impl World {
                 let Some(mut file) = self.open(recorder, name, true)? else { return Ok(()) };
                 recorder.before_appending(file.as_fd(), len as u64)?;
                 file.write_all(&self.bytes(len)).unwrap();
+                close(recorder, Some(file));
             }
             Change::Resize(name, len) => {
                 let Some(file) = self.open(recorder, name, false)? else { return Ok(()) };
@@ -160,8 +162,7 @@ impl World {
                 file.set_len(len).unwrap();
             }
             Change::Protect(name, mode) => {
-                recorder.before_writing_at(at(&self.path(name)), 0..0)?;
-                recorder.before_granting(at(&self.path(name)), true, Access::Mode)?;
+                recorder.before_granting(at(&self.path(name)), true, Access::Mode, Some(mode & 0o777))?;
                 let _ = fs::set_permissions(self.path(name), Permissions::from_mode(mode));
             }
             Change::Remove(name) => {
@@ -178,9 +179,8 @@ impl World {
                 let _ = rustix::fs::renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE);
             }
             Change::Label(name, label) => {
-                recorder.before_touching(at(&self.path(name)))?;
                 for access in Access::ALL {
-                    recorder.before_granting(at(&self.path(name)), false, access)?;
+                    recorder.before_granting(at(&self.path(name)), false, access, None)?;
                 }
                 let _ = rustix::fs::lsetxattr(self.path(name), "user.label", &[label], XattrFlags::empty());
                 let _ = std::os::unix::fs::lchown(self.path(name), Some(label.into()), None);
@@ -249,17 +249,14 @@ impl World {
         listing
     }
 
-    /// Those of things. One more is of the undo log itself.
     fn records(&self, cut: u64) -> Vec<PathBuf> {
-        let (undo_log, own) = (self.undo().undo_log(cut), crate::record::Record::NotesAccess.key());
-        undo_log
-            .keys()
-            .unwrap()
-            .into_iter()
-            .filter(|&key| key != own)
-            .map(|key| undo_log.path_of(key))
-            .collect()
+        let undo_log = self.undo().undo_log(cut);
+        undo_log.keys().unwrap().into_iter().map(|key| undo_log.path_of(key)).collect()
     }
+}
+
+fn close(recorder: &mut UndoRecorder, file: Option<File>) {
+    file.iter().for_each(|it| recorder.before_closing(it.as_raw_fd()..=it.as_raw_fd()));
 }
 
 fn at(path: &Path) -> At<'_> {

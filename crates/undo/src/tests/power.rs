@@ -19,7 +19,7 @@ fn names_in(directory: &Path) -> Names {
 
 pub fn note_synced(path: &Path) {
     SYNCED.with_borrow_mut(|synced| {
-        synced.as_mut().map(|it| it.insert(fs::metadata(path).unwrap().ino(), names_in(path)));
+        synced.as_mut().zip(fs::metadata(path).ok()).map(|(all, it)| all.insert(it.ino(), names_in(path)));
     });
 }
 

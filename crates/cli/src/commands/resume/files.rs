@@ -45,7 +45,7 @@ impl Files {
                 undo.directory().display()
             )
         })?;
-        let undo = undo.going_on_remotely(are_remote(hosts));
+        let undo = undo.going_on_remotely(are_remote(hosts)).alive_at(job.last_heartbeat());
         let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
         let refused = |cause| refusal!("{cause}");
         if is_copy || undo.has_copied_files(cut, &open, since, on_doubt).map_err(refused)? {
