@@ -16,7 +16,7 @@ use object::elf::{
 };
 use rustix::io::{Errno, Result};
 
-use crate::capture::pagemap::Pagemap;
+use crate::capture::pagemap::{Pagemap, Zeroes};
 use crate::elf::{self, HEADER_LEN, SEGMENT_LEN, Segment};
 use crate::procfs::{self, Area};
 use crate::scratch::Table;
@@ -79,7 +79,8 @@ pub fn write_core(file: BorrowedFd, info: &siginfo_t, context: &ucontext_t) -> R
 fn store(file: BorrowedFd, pagemap: &Pagemap, area: &Area, offset: u64) -> Result<u64> {
     let (whole, mut is_written) = (area.start..area.end, area.name == b"[vdso]");
     let is_anonymous = area.inode == 0 && !is_written;
-    pagemap.for_each_run(whole.clone(), is_anonymous, &mut |run| {
+    let zeroes = if is_anonymous { Zeroes::Needless } else { Zeroes::Needed };
+    pagemap.for_each_run(whole.clone(), zeroes, &mut |run| {
         is_written = true;
         let offset = offset + run.start - area.start;
         if is_anonymous { copy(file, run, offset) } else { Ok(()) }

@@ -5,7 +5,7 @@ use std::os::fd::BorrowedFd;
 use rustix::io::{Errno, Result};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
-use crate::capture::pagemap::Pagemap;
+use crate::capture::pagemap::{Pagemap, Zeroes};
 use crate::capture::{while_parked, while_readable};
 use crate::sys::{PAGE, syscall};
 
@@ -27,7 +27,7 @@ pub fn has_private_pages(addresses: std::ops::Range<u64>) -> Result<bool> {
         has_any = true;
         Ok(())
     };
-    Pagemap::open()?.for_each_run(addresses, false, &mut note).map(|()| has_any)
+    Pagemap::open()?.for_each_run(addresses, Zeroes::Needed, &mut note).map(|()| has_any)
 }
 
 impl Replacement<'_> {
@@ -53,7 +53,7 @@ impl Replacement<'_> {
         let pagemap = Pagemap::open()?;
         while_parked(&mut || {
             let new = map(0, libc::PROT_READ | libc::PROT_WRITE, flags & !libc::MAP_POPULATE)? as u64;
-            let copied = pagemap.for_each_run(addresses.clone(), false, &mut |run| {
+            let copied = pagemap.for_each_run(addresses.clone(), Zeroes::Needed, &mut |run| {
                 let to = new + (run.start - self.address);
                 while_readable(run.clone(), self.protection, || copy(run, to))
             });

@@ -10,7 +10,7 @@ use rustix::io::Result;
 
 use super::descriptors::OpenFile;
 use super::identities::Identities;
-use super::pagemap::Pagemap;
+use super::pagemap::{Pagemap, Zeroes};
 use super::writer::Writer;
 use super::{Options, Origin};
 use crate::image::{ADVICE, Backing, Mapping, Pages, Record, Settings, is_generated};
@@ -116,7 +116,7 @@ pub fn save(
             Treatment::CopyWhole(backing) => {
                 writer.record(&mapping(backing))?;
                 let mut done = area.start;
-                pagemap.for_each_run(area.start..area.end, false, &mut |run| {
+                pagemap.for_each_run(area.start..area.end, Zeroes::Needed, &mut |run| {
                     let before = std::mem::replace(&mut done, run.end)..run.start;
                     copy_readable(writer, &area, before, true)?;
                     copy_readable(writer, &area, run, false)
@@ -235,7 +235,12 @@ fn look_up<'b>(path: &[u8], buffer: &'b mut ArrayVec<u8, 4096>) -> Option<(&'b C
 }
 
 fn copy_written(writer: &mut Writer, area: &Area, pagemap: &Pagemap) -> Result<()> {
-    pagemap.for_each_run(area.start..area.end, area.inode == 0, &mut |run| {
+    let zeroes = match (area.inode, i32::from(area.protection) & libc::PROT_READ) {
+        (0, 0) => Zeroes::Needless,
+        (0, _) => Zeroes::Visible,
+        _ => Zeroes::Needed,
+    };
+    pagemap.for_each_run(area.start..area.end, zeroes, &mut |run| {
         let (start, end) = (run.start, run.end);
         // SAFETY: the pages exist and are readable, and no thread is running that could unmap them.
         let copy = || unsafe { writer.pages(start, end - start) };

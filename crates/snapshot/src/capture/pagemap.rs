@@ -14,6 +14,17 @@ pub struct Pagemap {
     skipped: Option<u64>,
 }
 
+/// The kernel may put its page of zeroes in the place of any that holds only those, or that has only been read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Zeroes {
+    /// The memory has a file behind it, whose contents would show through.
+    Needed,
+    /// It is anonymous, and they are left out if the kernel says which they are.
+    Needless,
+    /// It is also readable, and no thread runs that could change that. So they can be found by looking.
+    Visible,
+}
+
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
 const IS_FILE: u64 = 1 << 2;
 const IS_PRESENT: u64 = 1 << 3;
@@ -49,19 +60,16 @@ impl Pagemap {
         Ok(pagemap)
     }
 
-    /// The kernel may put its page of zeroes in the place of any that holds only those. That can be left out only of
-    /// memory that `is_anonymous`.
     pub fn for_each_run(
         &self,
         within: Range<u64>,
-        is_anonymous: bool,
+        zeroes: Zeroes,
         visit: &mut dyn FnMut(Range<u64>) -> Result<()>,
     ) -> Result<()> {
         match self.skipped {
-            Some(skipped) => {
-                self.scan(within, if is_anonymous { skipped | IS_ZERO_PAGE } else { skipped }, visit)
-            }
-            None => self.read(within, visit),
+            Some(skipped) if zeroes == Zeroes::Needed => self.scan(within, skipped, visit),
+            Some(skipped) => self.scan(within, skipped | IS_ZERO_PAGE, visit),
+            None => self.read(within, zeroes, visit),
         }
     }
 
@@ -97,10 +105,25 @@ impl Pagemap {
         Ok(())
     }
 
-    /// For older kernels: eight bytes for every page, touched or not.
-    fn read(&self, within: Range<u64>, visit: &mut dyn FnMut(Range<u64>) -> Result<()>) -> Result<()> {
+    /// For older kernels: eight bytes for every page, touched or not. They do not mark the page of zeroes, but that is
+    /// never this process's alone. Nor is a page that a child still shares, so what it holds decides.
+    fn read(
+        &self,
+        within: Range<u64>,
+        zeroes: Zeroes,
+        visit: &mut dyn FnMut(Range<u64>) -> Result<()>,
+    ) -> Result<()> {
         const PRESENT_OR_SWAPPED: u64 = 3 << 62;
         const FILE_OR_GUARD: u64 = 1 << 61 | 1 << 58;
+        const PRESENT: u64 = 1 << 63;
+        const EXCLUSIVE: u64 = 1 << 56;
+        let is_blank = |entry: u64, address: u64| {
+            // SAFETY: the page is present, and the caller has said that it can be read.
+            let words = || unsafe { &*(address as *const [[u64; 8]; PAGE as usize / 64]) };
+            zeroes == Zeroes::Visible
+                && entry & (PRESENT | EXCLUSIVE) == PRESENT
+                && words().iter().all(|line| line.iter().fold(0, |all, word| all | word) == 0)
+        };
         let mut entries = [[0u8; 8]; 1024];
         let (mut address, mut run_start) = (within.start, None);
         while address < within.end {
@@ -110,7 +133,8 @@ impl Pagemap {
                 return Err(Errno::IO);
             }
             for entry in entries.iter().map(|entry| u64::from_ne_bytes(*entry)) {
-                if entry & PRESENT_OR_SWAPPED != 0 && entry & FILE_OR_GUARD == 0 {
+                if entry & PRESENT_OR_SWAPPED != 0 && entry & FILE_OR_GUARD == 0 && !is_blank(entry, address)
+                {
                     run_start.get_or_insert(address);
                 } else if let Some(start) = run_start.take() {
                     visit(start..address)?;
@@ -129,7 +153,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn old_and_new_kernels_find_exactly_the_written_pages() {
+    fn old_and_new_kernels_find_exactly_the_written_pages_though_all_have_been_read() {
         const PAGES: u64 = 3000;
         let written: Vec<u64> =
             (0..PAGES).filter(|page| page % 3 != 1 || (1000..1100).contains(page)).collect();
@@ -138,8 +162,21 @@ mod tests {
         let start = unsafe {
             let start = mmap_anonymous(std::ptr::null_mut(), len, access, MapFlags::PRIVATE).unwrap();
             let _ = madvise(start, len, Advice::LinuxNoHugepage);
-            written.iter().for_each(|page| start.cast::<u8>().add((page * PAGE) as usize).write_volatile(1));
+            let end_of = |page| start.cast::<u8>().add(((page + 1) * PAGE - 1) as usize);
+            (0..PAGES).for_each(|page| _ = end_of(page).read_volatile());
+            written.iter().for_each(|&page| end_of(page).write_volatile(1));
             start as u64
+        };
+        let (pipe, keeps_child) = std::io::pipe().unwrap();
+        // SAFETY: the child makes only system calls. It shares the written pages until the pipe is closed.
+        let child = unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                libc::dup2(pipe.as_raw_fd(), 0);
+                libc::close_range(1, u32::MAX, 0);
+                libc::_exit(libc::read(0, [0u8].as_mut_ptr().cast(), 1) as i32);
+            }
+            child
         };
         for pagemap in [Pagemap::open().unwrap(), Pagemap { skipped: None, ..Pagemap::open().unwrap() }] {
             let mut found = Vec::new();
@@ -147,8 +184,11 @@ mod tests {
                 found.extend((run.start - start) / PAGE..(run.end - start) / PAGE);
                 Ok(())
             };
-            pagemap.for_each_run(start..start + PAGES * PAGE, true, &mut note).unwrap();
+            pagemap.for_each_run(start..start + PAGES * PAGE, Zeroes::Visible, &mut note).unwrap();
             assert_eq!(found, written);
         }
+        drop(keeps_child);
+        // SAFETY: no status is asked for.
+        assert_eq!(unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) }, child);
     }
 }
