@@ -1,5 +1,7 @@
 //! Ranks that take most of their machines' memory. The daemons are shown a false `/proc/meminfo`.
 
+mod budget;
+
 use regrow_tests::{Cluster, Program};
 use std::os::unix::fs::MetadataExt;
 

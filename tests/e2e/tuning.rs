@@ -45,7 +45,7 @@ fn a_busy_log_gets_most_of_the_pool_and_gives_memory_back_when_the_machine_runs_
     cluster.wait_until("the log to give its memory back", |status| {
         let text = std::fs::read_to_string(&memory).unwrap();
         let kib = text.lines().find_map(|line| line.strip_prefix("RssShmem:")?.split_whitespace().next());
-        status.ranks[0].log_budget_bytes == 64 * MIB && kib.unwrap().parse::<u64>().unwrap() << 10 < 96 * MIB
+        status.ranks[0].log_budget_bytes <= 16 * MIB && kib.unwrap().parse::<u64>().unwrap() << 10 < 48 * MIB
     });
 
     // The receiver replays from pages that have been given back and taken again, and checks every byte.

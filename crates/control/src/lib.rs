@@ -37,3 +37,6 @@ pub use rules::{
     Berth, Command, LEAST_ARCHIVES_KEPT, Ledger, MOST_FAULTS, Past, STOPPED, Silence, USUAL_CALM,
 };
 pub use view::{JobState, Standing, View};
+
+/// Warnings that differ only after this count as one.
+pub const FIGURES: &str = ". In figures: ";

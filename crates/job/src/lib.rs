@@ -55,6 +55,7 @@ mod left_output;
 mod legs;
 mod ownership;
 mod paths;
+pub mod room;
 mod route;
 mod targets;
 mod tree;

@@ -159,10 +159,14 @@ impl Launcher {
         let (daemon, descriptors) = (rustix::process::getpid(), self.descriptors);
         let mut cpus = rustix::thread::CpuSet::new();
         files.cpus.iter().for_each(|&cpu| cpus.set(cpu as usize));
+        let is_protected = job.protection;
         let prepare = move || {
             if cpus.count() > 0 {
                 // They may have been taken from the job since. To run elsewhere costs only speed.
                 let _ = rustix::thread::sched_setaffinity(None, &cpus);
+            }
+            if is_protected {
+                crate::oom::offer_this_process();
             }
             rustix::process::setpgid(None, None)?;
             rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;

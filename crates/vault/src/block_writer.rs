@@ -2,7 +2,9 @@
 
 use crate::Failure;
 use crate::block::Head;
+use crate::buffers::Buffers;
 use crate::direct_writer::{DirectWriter, Means};
+use crate::frugal_writer::FrugalWriter;
 use crate::room::is_in_memory;
 use crate::stored_file::Index;
 use crate::waiting::Waiting;
@@ -31,13 +33,18 @@ enum Way<'a> {
     /// Only for a file in memory. On a disk, a mapping would turn errors into signals.
     Mapped(InMemory<'a>),
     Direct(DirectWriter<'a>),
+    Frugal(FrugalWriter<'a>),
     Cached,
 }
 
 struct InMemory<'a> {
     mapped: Mapped<'a>,
+    buffers: &'a Buffers,
+    room: u64,
     /// Below this the file has pages already.
     backed: u64,
+    /// Below this it has been allowed the memory.
+    granted: u64,
     /// The first huge page that has not been looked at.
     next: u64,
 }
@@ -46,11 +53,15 @@ impl<'a> BlockWriter<'a> {
     /// No more than `room` bytes will be written.
     pub fn new(file: &'a File, room: u64, means: Means<'a>) -> io::Result<Self> {
         let way = if is_in_memory(file)? {
-            let backed = file.metadata()?.blocks() * 512;
-            Mapped::new(file.as_fd(), room)
-                .map_or(Way::Cached, |mapped| Way::Mapped(InMemory { mapped, backed, next: 0 }))
+            let (buffers, backed) = (means.buffers, file.metadata()?.blocks() * 512);
+            Mapped::new(file.as_fd(), room).map_or(Way::Cached, |mapped| {
+                Way::Mapped(InMemory { mapped, buffers, room, backed, granted: 0, next: 0 })
+            })
         } else if room >= LEAST_DIRECT && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
-            Way::Direct(DirectWriter::new(file, means)?)
+            match means.buffers.is_frugal() {
+                true => Way::Frugal(FrugalWriter::new(file)),
+                false => Way::Direct(DirectWriter::new(file, means)?),
+            }
         } else {
             Way::Cached
         };
@@ -78,7 +89,8 @@ impl<'a> BlockWriter<'a> {
     ) -> Result<(), Failure> {
         let offset = self.index.push(head);
         if let Way::Mapped(memory) = &mut self.way
-            && let Some(place) = memory.at(offset + head.len.saturating_sub(1) as u64).place(offset, head.len)
+            && let Some(place) =
+                memory.at(offset + head.len.saturating_sub(1) as u64)?.place(offset, head.len)
         {
             return fill(place);
         } else if let Way::Direct(direct) = &mut self.way
@@ -90,6 +102,7 @@ impl<'a> BlockWriter<'a> {
         fill(bytes)?;
         match &mut self.way {
             Way::Direct(direct) => direct.write(bytes),
+            Way::Frugal(frugal) => frugal.write(bytes),
             _ => self.file.write_all_at(bytes, offset),
         }
         .map_err(Failure::Write)
@@ -98,8 +111,10 @@ impl<'a> BlockWriter<'a> {
     /// Ends the file after the last block.
     pub fn finish(self) -> io::Result<Index> {
         let end = self.index.end();
-        if let Way::Direct(direct) = self.way {
-            direct.finish()?;
+        match self.way {
+            Way::Direct(direct) => direct.finish()?,
+            Way::Frugal(frugal) => frugal.finish()?,
+            Way::Mapped(_) | Way::Cached => {}
         }
         if self.file.metadata()?.len() > end {
             self.file.set_len(end)?;
@@ -110,18 +125,31 @@ impl<'a> BlockWriter<'a> {
 
 impl<'a> InMemory<'a> {
     /// The mapping, ready for the page at `offset` if that is worth it.
-    fn at(&mut self, offset: u64) -> &mut Mapped<'a> {
+    fn at(&mut self, offset: u64) -> Result<&mut Mapped<'a>, Failure> {
         if offset >= self.next {
             let page = offset / HUGE * HUGE;
             self.next = page + HUGE;
-            if self.next > self.backed && self.mapped.make_huge(page..page + BATCH) {
-                self.backed = page + BATCH;
+            if self.next > self.backed {
+                self.back(page).map_err(Failure::Write)?;
             }
             // New small pages are better made by a plain write, which need not zero them first.
             if self.next <= self.backed {
                 self.mapped.prepare(page);
             }
         }
-        &mut self.mapped
+        Ok(&mut self.mapped)
+    }
+
+    fn back(&mut self, page: u64) -> io::Result<()> {
+        let batch = BATCH.min(self.room.saturating_sub(page));
+        if page >= self.granted && self.buffers.grow_ahead(batch) {
+            self.granted = page + batch;
+            if self.mapped.make_huge(page..page + BATCH) {
+                self.backed = page + BATCH;
+            }
+        } else if page >= self.granted {
+            self.buffers.grow(HUGE.min(batch))?;
+        }
+        Ok(())
     }
 }

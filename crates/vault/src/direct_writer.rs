@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn files_that_share_a_thread_get_their_own_bytes_with_any_amount_of_memory() {
         let (buffers, threads) = (&Buffers::default(), &ThreadPool::new("write", Priority::Normal, 1));
-        buffers.allow(u64::MAX, u64::MAX);
+        buffers.allow(crate::Allowance { buffers: u64::MAX, expected: u64::MAX, ..Default::default() });
         let check = |pages: u64, len: usize| {
             let (file, mut bytes) = (tempfile::NamedTempFile::new().unwrap(), vec![0; len]);
             fastrand::Rng::with_seed(pages).fill(&mut bytes);

@@ -15,6 +15,7 @@ mod copy;
 mod deposit;
 mod direct_writer;
 mod fetch;
+mod frugal_writer;
 mod fullness;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -43,6 +44,7 @@ mod waiting;
 mod window;
 mod write_queue;
 
+pub use buffers::Allowance;
 pub use checksums::Checksums;
 pub use patience::{Progress, with_patience};
 pub use vault::Vault;

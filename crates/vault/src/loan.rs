@@ -31,6 +31,7 @@ impl Loan {
         share: Option<Share>,
         others: impl Iterator<Item = &'a Loan>,
         history: &mut History,
+        is_frugal: bool,
     ) -> Loan {
         let bytes =
             tails::total(source.tails().iter().map(|tail| &tail.range)).expect("they are in the source");
@@ -49,7 +50,8 @@ impl Loan {
         let profile = siblings.first().map_or_else(new, |seat| Arc::clone(&seat.profile));
         *history = Arc::clone(&profile.history);
         let alike = siblings.iter().find(|seat| seat.shape.code() == shape.code());
-        let cursor = alike.map_or_else(|| Cursor::first(data + parity), |seat| seat.cursor.sibling());
+        let cursor =
+            alike.map_or_else(|| Cursor::first(data + parity, is_frugal), |seat| seat.cursor.sibling());
         Loan { source: Mutex::new(Some(source)), seat: Seat { shape, profile, cursor }, tails, unshared }
     }
 

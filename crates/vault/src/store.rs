@@ -12,7 +12,8 @@ use crate::throttle::Throttles;
 use crate::waiting::Waiting;
 use crate::{Event, Failure, Traffic};
 use regrow_protocol::{CopyId, MachineId, Rank};
-use regrow_transport::{Credentials, dial};
+use regrow_transport::{Connection, Credentials, dial};
+use rustix::net::sockopt;
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
@@ -24,6 +25,8 @@ const ANSWER: Duration = Duration::from_secs(10);
 const LAST_READ: Duration = Duration::from_secs(2);
 /// Of so many unchanged blocks in a row the other vault is told together. It must not lose patience meanwhile.
 const UNCHANGED_AT_ONCE: usize = 64;
+/// The kernel doubles it.
+const FRUGAL_SOCKET: usize = 192 << 10;
 
 /// No lock but `retiring` is held while waiting for a disk, a peer or `on_event`.
 pub struct Store {
@@ -192,7 +195,16 @@ impl Store {
         )?;
         self.calls.answered.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         connection.stop_pacing_within_computer();
-        Ok(Channel::new(connection, patience, &self.calls))
+        Ok(self.channel(connection, patience))
+    }
+
+    pub fn channel(&self, connection: Connection, patience: Duration) -> Channel {
+        if self.buffers.is_frugal() {
+            // They would grow to several MiB each, which a control group of version 2 counts. A failure leaves them so.
+            let _ = sockopt::set_socket_send_buffer_size(&connection, FRUGAL_SOCKET);
+            let _ = sockopt::set_socket_recv_buffer_size(&connection, FRUGAL_SOCKET);
+        }
+        Channel::new(connection, patience, &self.calls)
     }
 
     pub fn while_open(&self) -> Result<(), Failure> {

@@ -2,7 +2,7 @@
 
 use crate::calls::Calls;
 use crate::loan::Loan;
-use crate::message::{Channel, Message};
+use crate::message::Message;
 use crate::preparer::History;
 use crate::priority::Priority;
 use crate::scrub::scrub;
@@ -11,7 +11,7 @@ use crate::store_dir::StoreDir;
 use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
 use crate::waiting::Waiting;
-use crate::{Event, Failure, Holder, Place, Source, Traffic};
+use crate::{Allowance, Event, Failure, Holder, Place, Source, Traffic};
 use regrow_huge_pages::warm;
 use regrow_protocol::{CheckpointId, CopyId, MachineId, Rank};
 use regrow_transport::{Connection, Credentials};
@@ -154,7 +154,7 @@ impl Vault {
     /// Serves a connection that was accepted on [`Channel::Bulk`](regrow_transport::Channel::Bulk).
     pub fn adopt(&self, connection: Connection) {
         let peer = Some(connection.peer());
-        let mut channel = Channel::new(connection, self.0.store.patience, &self.0.store.calls);
+        let mut channel = self.0.store.channel(connection, self.0.store.patience);
         let inner = Arc::clone(&self.0);
         // Without a thread the connection is dropped, and its caller reports that.
         self.0.answerers.submit_while(peer, channel.is_open(), move |thread| {
@@ -185,7 +185,8 @@ impl Vault {
         let related = outgoing.iter().filter(|((other, _), _)| other.checkpoint == id.checkpoint);
         let mut histories = self.0.histories.lock().unwrap();
         let history = histories.entry(id.checkpoint.rank).or_default();
-        let loan = Loan::of(source, id.share, related.clone().filter_map(|(_, other)| other.loan()), history);
+        let others = related.clone().filter_map(|(_, other)| other.loan());
+        let loan = Loan::of(source, id.share, others, history, self.0.store.buffers.is_frugal());
         // A share that this one makes up for has been given up on, so its siblings wait for it no longer.
         related
             .filter(|((other, _), _)| other.share.is_some() && id.share.is_none_or(|_| *other == id))
@@ -196,9 +197,8 @@ impl Vault {
         self.send(&self.0.depositors, id, to, Outgoing::Lent(loan));
     }
 
-    /// Lets so many `bytes` of arriving copies wait in memory for the disk, out of those that are `expected` together.
-    pub fn allow_buffers(&self, bytes: u64, expected: u64) {
-        self.0.store.buffers.allow(bytes, expected);
+    pub fn allow(&self, allowance: Allowance) {
+        self.0.store.buffers.allow(allowance);
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 /// In blocks. At most 16 MiB, and more than a socket's buffers hold.
 const WINDOW: usize = 128;
+/// Likewise, where memory is short and those are small too.
+const FRUGAL_WINDOW: usize = 16;
 
 /// How long a deposit may wait for each block that it has passed. So none is held below 8 MiB of its copy a second.
 /// At half that pace the protocol would take its vault for a slow one.
@@ -91,8 +93,8 @@ impl<T> Cursor<T> {
 
 impl<T: Default> Cursor<T> {
     /// For stripes of `width` blocks.
-    pub fn first(width: usize) -> Cursor<T> {
-        let capacity = WINDOW.div_ceil(width);
+    pub fn first(width: usize, is_frugal: bool) -> Cursor<T> {
+        let capacity = if is_frugal { FRUGAL_WINDOW } else { WINDOW }.div_ceil(width).max(2);
         Arc::new(Window { capacity, state: Mutex::default(), has_room: Condvar::new() }).join()
     }
 

@@ -38,6 +38,11 @@ pub(super) struct RankNotes {
 
 /// Thousands of ranks may each have their own variant of one complaint.
 const MOST_WARNINGS: usize = 20;
+
+/// What a warning says before the figures of its own machine. Hundreds may say the same.
+fn gist(warning: &str) -> &str {
+    warning.split_once(crate::FIGURES).map_or(warning, |(gist, _)| gist)
+}
 /// A day: long enough for a rank that was moved to replay as far as the path that fails.
 const MOUNT_BLAMED_MS: u64 = 24 * 3600 * 1000;
 
@@ -87,7 +92,7 @@ impl Ledger {
             | Proposal::Abort { incarnation_id, .. }
             | Proposal::Halt { incarnation_id, .. } => holds(incarnation_id, &|_| true),
             Proposal::Warn { incarnation_id, text } => holds(incarnation_id, &|_| {
-                let is_same = |what: &What| matches!(what, What::Warning { text: said, .. } if said == text);
+                let is_same = |what: &What| matches!(what, What::Warning { text: said, .. } if gist(said) == gist(text));
                 // Ranks that stand still must not use up the room for other warnings, nor find it used up.
                 let is_alike = |said: &str| said.starts_with(HAS_WAITED) == text.starts_with(HAS_WAITED);
                 let is_counted = |what: &What| matches!(what, What::Warning { text, .. } if is_alike(text));

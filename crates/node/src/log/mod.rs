@@ -40,8 +40,6 @@ const _: () = assert!(2 * READY * (64 << 10) <= MAPPED_AHEAD);
 const SPILLING: usize = 256;
 /// Output that no console has taken stays in memory up to this size, and then it spills.
 const OUTPUT_IN_MEMORY: u64 = 1 << 20;
-/// The most pages whose memory is given back in one tick.
-const RELEASED: usize = 64;
 const SPILL_RETRY: Duration = Duration::from_secs(1);
 /// A log that has had no page to give for this long is full, even if a spill is under way. That may never end.
 const SPILL_PATIENCE: Duration = Duration::from_millis(250);
@@ -63,6 +61,8 @@ pub struct Log {
     pub spill_room: u64,
     /// The rank gets no page while its receivers lack this much. All of that is in its next checkpoint.
     pub most_unreceived: u64,
+    /// The most memory that is given back in one tick.
+    pub released_at_once: u64,
     /// The log is being made again, and checkpoints would have to include what has yet to be replayed.
     pub is_replaying: bool,
     /// No budget has been set for it yet. One that is chosen is the least until then.
@@ -116,6 +116,7 @@ impl Log {
             budget,
             spill_room: u64::MAX,
             most_unreceived: u64::MAX,
+            released_at_once: u64::MAX,
             is_replaying: false,
             is_new: true,
             pages: pages as usize,
@@ -231,7 +232,8 @@ impl Log {
             (self.pages, self.untouched) = (allowed, self.untouched + more);
             return;
         }
-        let mut fewer = (self.pages - allowed).min(free.len()).min(self.untouched + RELEASED);
+        let released = (self.released_at_once / page_size) as usize;
+        let mut fewer = (self.pages - allowed).min(free.len()).min(self.untouched + released);
         if fewer > self.untouched && !link.release(&free[self.untouched..fewer]) {
             fewer = self.untouched;
         }
@@ -362,7 +364,7 @@ impl Log {
         let is_small = self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2);
         let is_easy = self.has_plenty && self.backlog <= budget / 2 && self.output < OUTPUT_IN_MEMORY;
         let is_high = self.watermark.is_passed_by(self.backlog);
-        if self.ready.len() >= wanted && (is_small || is_easy) {
+        if self.ready.len() >= wanted && (is_small || is_easy && budget <= self.budget.bytes) {
             return Pressure::None;
         }
         link.set_log_pages(self.pages as u32);
@@ -388,8 +390,9 @@ impl Log {
         self.has_plenty = free >= reserve.max(self.pages / 8);
         // A log whose budget has fallen spills all the same, since its machine needs the memory.
         let is_worth_spilling = budget > self.budget.bytes || received < budget || self.is_replaying;
-        let shortage = if free < reserve && is_worth_spilling { reserve - free } else { 0 };
-        self.spill_as_needed(shortage, spiller, now);
+        let excess = self.pages.saturating_sub((self.budget.bytes / u64::from(self.page_size)) as usize);
+        let shortage = if is_worth_spilling { reserve.max(excess).saturating_sub(free) } else { 0 };
+        self.spill_as_needed(shortage.min(SPILLING), spiller, now);
         self.starved_since = self.ready.is_empty().then(|| self.starved_since.unwrap_or(now));
         if self.starved_since.is_some_and(|since| !self.is_spilling() || now >= since + SPILL_PATIENCE) {
             Pressure::Full

@@ -361,6 +361,7 @@ impl RankProcess {
             (Phase::Aborted(code), _) => Exit::Abort(code),
             (phase, Death::Killed(signal)) => {
                 let circumstance = if signal == libc::SIGKILL && self.oom_kills.has_grown() {
+                    crate::oom::note_victim(incarnation_id.rank);
                     Circumstance::OutOfMemory
                 } else if phase == Phase::Restoring || self.link.is_waiting() {
                     Circumstance::Waiting

@@ -10,7 +10,7 @@ use crate::blocking::{Pending, Workers};
 use crate::log::{Extents, LargeFile, Page, Place};
 use crate::memfd::private_memory;
 use overflow::Overflow;
-use regrow_job::tuning::LEAST_STAGING;
+use regrow_job::room::LEAST_STAGING;
 use regrow_shm::{HUGE_PAGE, Pages, StagingGate};
 use rustix::fs::{FallocateFlags, fallocate, fstat};
 use std::io;

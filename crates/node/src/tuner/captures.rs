@@ -1,70 +1,58 @@
-//! Divides the memory for captures among a machine's ranks, and tells the user when that is short.
+//! Divides the memory for captures among a machine's ranks.
 //!
 //! A capture that has no room is put off for as long as the job can go on without it. After that it is taken with no
 //! image, and again as soon as there is room. But if it is the store that has failed, the rank then goes to another machine.
 
+use super::shortages::{Shortage, Shortages};
 use crate::daemon_state::DaemonState;
 use crate::rank_process::RankProcess;
-use regrow_job::tuning::{LEAST_STAGING, Room};
+use regrow_job::room::{LEAST_STAGING, Room};
 use regrow_protocol::machine::Machine;
-use regrow_protocol::roster::Proposal;
 
-const OVERFLOWS: &str = "has too little free memory on its machine for a copy of itself, so its checkpoints pass through \
-     the store and pause it for longer. Ask the scheduler for more memory, or use more machines";
-const REFUSED: &str = "cannot be protected: neither the free memory of its machine nor its store has room for a \
-     checkpoint. The job will halt if this rank fails. Name a larger disk with --store, or use more machines";
-const PUT_OFF: &str = "has its checkpoints put off: neither the free memory of its machine nor its store has room for \
-     one. It stays protected until the logs are full. If this lasts, name a larger disk with --store, or use more machines";
-const AT_RISK: &str = "may not stay protected: its machine's store is in memory, of which too little is free for two \
-     checkpoints. Name a disk with --store, or use more machines";
-
-#[derive(Default)]
-pub struct Captures {
-    said: Vec<&'static str>,
-}
-
-impl Captures {
-    /// `sizes` are those of the ranks' images.
-    pub fn choose(&mut self, room: Room, sizes: &[u64], machine: &mut Machine, state: &mut DaemonState) {
-        let (pool, total) = (room.for_staging(), sizes.iter().sum::<u64>());
-        let is_ordered =
-            state.roster.archives.attempt.is_some() || state.roster.prepares_for(state.me).is_some();
-        for (rank_process, &size) in state.rank_processes.values_mut().zip(sizes) {
-            let share = pool.map(|pool| match pool.checked_sub(total) {
-                Some(spare) => size + spare / room.ranks,
-                None => (u128::from(size) * u128::from(pool) / u128::from(total)) as u64,
-            });
-            let share = share.or_else(|| {
-                without_room(
-                    size,
-                    rank_process.staging.settled(),
-                    rank_process.stored_lens,
-                    room.is_store_in_memory,
-                )
-            });
-            let incarnation_id = rank_process.incarnation_id;
-            // A rank whose checkpoint is flawed has nothing to lose by another.
-            let is_pressing = rank_process.worst_verdict.flaw().is_some()
-                || rank_process.board.awaits_checkpoint()
-                || machine.is_checkpoint_pressing(incarnation_id.rank);
-            rank_process.staging.gate().set_pressing(is_pressing && share.is_none());
-            rank_process.staging.follow(share, rank_process.pinned.is_some(), !is_pressing && !is_ordered);
-            if has_regained_room(rank_process, size, share) {
-                machine.bring_checkpoint_forward(incarnation_id);
-            }
-            let text = match share {
-                _ if rank_process.staging.is_set_back() => PUT_OFF,
-                None if is_pressing => REFUSED,
-                None if rank_process.staging.is_awaited() => PUT_OFF,
-                None if room.is_store_in_memory => AT_RISK,
-                Some(share) if size > share.max(LEAST_STAGING) + size / 8 => OVERFLOWS,
-                Some(_) if size > LEAST_STAGING && room.may_be_outgrown_by_store() => AT_RISK,
-                _ => continue,
-            };
-            if !self.said.contains(&text) && !rank_process.is_restoring() {
-                self.said.push(text);
-                state.member.propose(Proposal::Warn { incarnation_id, text: text.into() });
-            }
+/// `sizes` are those of the ranks' images.
+pub fn choose(
+    room: Room,
+    sizes: &[u64],
+    machine: &mut Machine,
+    state: &mut DaemonState,
+    shortages: &mut Shortages,
+) {
+    let (pool, total) = (room.for_staging(), sizes.iter().sum::<u64>());
+    let is_ordered = state.roster.archives.attempt.is_some() || state.roster.prepares_for(state.me).is_some();
+    for (rank_process, &size) in state.rank_processes.values_mut().zip(sizes) {
+        let share = pool.map(|pool| match pool.checked_sub(total) {
+            Some(spare) => size + spare / room.ranks,
+            None => (u128::from(size) * u128::from(pool) / u128::from(total)) as u64,
+        });
+        let share = share.or_else(|| {
+            without_room(
+                size,
+                rank_process.staging.settled(),
+                rank_process.stored_lens,
+                room.is_store_in_memory,
+            )
+        });
+        let incarnation_id = rank_process.incarnation_id;
+        // A rank whose checkpoint is flawed has nothing to lose by another.
+        let is_pressing = rank_process.worst_verdict.flaw().is_some()
+            || rank_process.board.awaits_checkpoint()
+            || machine.is_checkpoint_pressing(incarnation_id.rank);
+        rank_process.staging.gate().set_pressing(is_pressing && share.is_none());
+        rank_process.staging.follow(share, rank_process.pinned.is_some(), !is_pressing && !is_ordered);
+        if has_regained_room(rank_process, size, share) {
+            machine.bring_checkpoint_forward(incarnation_id);
+        }
+        let shortage = match share {
+            _ if rank_process.staging.is_set_back() => Shortage::PutOff,
+            None if is_pressing => Shortage::Refused,
+            None if rank_process.staging.is_awaited() => Shortage::PutOff,
+            None if room.is_store_in_memory => Shortage::AtRisk,
+            Some(share) if size > share.max(LEAST_STAGING) + size / 8 => Shortage::Overflows,
+            Some(_) if size > LEAST_STAGING && room.may_be_outgrown_by_store() => Shortage::AtRisk,
+            _ => continue,
+        };
+        if !rank_process.is_restoring() {
+            shortages.say(shortage, room, incarnation_id, &state.member);
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Chooses the interval between checkpoints and the sender logs' budgets, where the user has given none.
+//! Keeps a machine within [its budget of memory](regrow_job::room), and chooses the interval between checkpoints and the
+//! sender logs' budgets, where the user has given none.
 //!
 //! Each machine chooses for itself, by the rules of [`regrow_job::tuning`]. They need not agree: the first
 //! whose interval has passed calls the round for all.
@@ -7,6 +8,8 @@ mod budgets;
 mod captures;
 mod cost;
 mod memory;
+mod peaks;
+mod shortages;
 
 pub use memory::available_memory;
 
@@ -15,20 +18,26 @@ use crate::cores::on_this_computer;
 use crate::daemon_state::DaemonState;
 use crate::kept_reads::KeptReads;
 use crate::rank_process::RankProcess;
+use crate::staging::private_bytes;
 use budgets::Budgets;
-use captures::Captures;
 use cost::{CostMeter, Progress};
 use memory::Store;
+use peaks::Peaks;
 use regrow_control::{JobState, View, What};
 use regrow_job::Cause;
-use regrow_job::tuning::{
-    Interval, IntervalReason, Room, buffers_within, estimated_cost, time_between_losses, worthwhile_log,
-};
+use regrow_job::room::{ForVault, Room};
+use regrow_job::tuning::{Interval, IntervalReason, estimated_cost, time_between_losses, worthwhile_log};
 use regrow_protocol::Time;
 use regrow_protocol::machine::Machine;
+use regrow_vault::Allowance;
+use shortages::Shortages;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// The bytes a second by which a model may grow. A review comes before it could have taken all that is free.
+const FASTEST_GROWTH: f64 = (4u64 << 30) as f64;
+const SOONEST_REVIEW: Duration = Duration::from_millis(50);
 /// Ranks that are restarted within this time of the last, such as those of a rack, stall the job only once.
 const ONE_LOSS_MS: u64 = 10_000;
 /// How long the first choices wait to hear what the store has room for.
@@ -50,8 +59,10 @@ pub struct Tuner {
     store: Option<Store>,
     look_at_store: Option<Pending<Store>>,
     looked: Time,
+    next_look_at_store: Time,
     budgets: Budgets,
-    captures: Captures,
+    peaks: Peaks,
+    shortages: Shortages,
     kept_reads: KeptReads,
 }
 
@@ -68,8 +79,10 @@ impl Tuner {
             store: None,
             look_at_store: None,
             looked: now,
+            next_look_at_store: now,
             budgets: Budgets::default(),
-            captures: Captures::default(),
+            peaks: Peaks::default(),
+            shortages: Shortages::default(),
             kept_reads: KeptReads::default(),
         }
     }
@@ -111,20 +124,25 @@ impl Tuner {
         if now < self.next_review && !state.rank_processes.values().any(is_awaited) {
             return;
         }
-        self.next_review = now + REVIEW_EVERY;
-        if self.look_at_store.is_none() {
+        let available = available_memory();
+        self.next_review = now + time_to_review(available);
+        if self.look_at_store.is_none() && (self.store.is_none() || now >= self.next_look_at_store) {
             let path = state.store.clone();
             let look = state.workers.run("tuner", move |blocking| Ok(Store::find(&path, blocking)));
             (self.look_at_store, self.looked) = (Some(look), now);
+            self.next_look_at_store = now + REVIEW_EVERY / 2;
         }
         // A store that hangs must not keep logs small.
         let Some(store) = self.store.or((now >= self.looked + STORE_PATIENCE).then(Store::default)) else {
             return;
         };
         let sizes = Vec::from_iter(state.rank_processes.values().map(RankProcess::size));
-        let room = find_room(store, &sizes, machine, state);
-        self.captures.choose(room, &sizes, machine, state);
-        state.vault.allow_buffers(room.for_buffers(), room.generation());
+        let room = find_room(available, store, &sizes, machine, state);
+        let room = Room { regrowth: self.regrowth(room, state, now), ..room };
+        self.shortages.note_size(room, state, now);
+        captures::choose(room, &sizes, machine, state, &mut self.shortages);
+        self.shortages.check(room, view, state);
+        allow_vault(room.for_vault(own_part(available, state)), room.generation(), state);
         let cost = self.cost.unwrap_or(estimated_cost(room.state));
         if chooses_interval {
             // The job's age, since a daemon that has just joined would otherwise call rounds as if the job were new.
@@ -137,16 +155,35 @@ impl Tuner {
         }
         if chooses_logs {
             self.budgets.choose(room, worthwhile_log(self.spent + cost), machine.limits_mut(), state, now);
+        } else if let Some(log) = room.given_log {
+            machine.limits_mut().receipts_per_checkpoint = room.receipts_per_checkpoint(log);
         }
+    }
+
+    /// A rank that the kernel has killed for memory is left half of what Regrow could have had.
+    fn regrowth(&mut self, room: Room, state: &DaemonState, now: Time) -> u64 {
+        // One that is being restored holds less than it will, and that is counted as arriving.
+        let held = |it: &RankProcess| match it.is_starting() {
+            true => it.image_len,
+            false => it.is_running().then(|| private_bytes(it.pid())).flatten().unwrap_or(0),
+        };
+        let held = BTreeMap::from_iter(state.rank_processes.iter().map(|(&rank, it)| (rank, held(it))));
+        for rank in crate::oom::take_victims() {
+            let regrowth = self.peaks.regrowth(&held, now);
+            self.peaks.raise(rank, room.memory.saturating_sub(regrowth) / 2);
+        }
+        self.peaks.regrowth(&held, now)
     }
 
     /// A spare keeps shares too, and a checkpoint's other shares go no faster than its vault takes them in.
     fn tick_spare(&mut self, state: &DaemonState, now: Time) {
         if now >= self.next_spare_review {
-            self.next_spare_review = now + REVIEW_EVERY;
+            let available = available_memory();
+            self.next_spare_review = now + time_to_review(available);
             let (daemons, _) = on_this_computer(state.me, &state.roster);
-            let bytes = buffers_within(available_memory() / daemons.max(1) as u64);
-            state.vault.allow_buffers(bytes, bytes);
+            let ranks = state.job.description().ranks.div_ceil(state.roster.machines.len().max(1) as u32);
+            let part = ForVault::of_spare(available / daemons.max(1) as u64, ranks.into());
+            allow_vault(part, part.buffers, state);
         }
     }
 
@@ -169,12 +206,24 @@ impl Tuner {
     }
 }
 
+fn time_to_review(available: u64) -> Duration {
+    Duration::from_secs_f64(available as f64 / FASTEST_GROWTH).clamp(SOONEST_REVIEW, REVIEW_EVERY)
+}
+
+fn allow_vault(ForVault { buffers, is_frugal, growth }: ForVault, expected: u64, state: &DaemonState) {
+    state.vault.allow(Allowance { buffers, expected, is_frugal, growth });
+}
+
 /// This machine's part of what its computer has left. Daemons that share one divide that by their ranks.
-fn find_room(store: Store, sizes: &[u64], machine: &Machine, state: &DaemonState) -> Room {
+fn own_part(bytes: u64, state: &DaemonState) -> u64 {
+    let (ranks, (_, neighbours)) = (state.rank_processes.len(), on_this_computer(state.me, &state.roster));
+    bytes / neighbours.max(ranks) as u64 * ranks as u64
+}
+
+fn find_room(available: u64, store: Store, sizes: &[u64], machine: &Machine, state: &DaemonState) -> Room {
     let processes = || state.rank_processes.values();
     let ranks = sizes.len() as u64;
-    let (_, neighbours) = on_this_computer(state.me, &state.roster);
-    let own = |bytes: u64| bytes / (neighbours as u64).max(ranks) * ranks;
+    let own = |bytes| own_part(bytes, state);
     let spilled: u64 = processes().map(|it| it.log.usage().1).sum();
     let logs =
         processes().map(|it| it.log.resident()).sum::<u64>() + if store.is_in_memory { spilled } else { 0 };
@@ -182,8 +231,11 @@ fn find_room(store: Store, sizes: &[u64], machine: &Machine, state: &DaemonState
     let arriving = processes().filter(|it| it.is_starting()).map(|it| it.image_len).sum();
     let replaced = |it: &RankProcess| it.stored_lens[usize::from(it.pinned.is_some())];
     Room {
-        memory: own(available_memory()).saturating_add(logs + staging).saturating_sub(arriving),
+        memory: own(available).saturating_add(logs + staging).saturating_sub(arriving),
         logs,
+        regrowth: 0,
+        given_log: state.job.description().log_memory,
+        receipts: machine.logger_bytes(),
         store: store.free.map(|free| own(free).saturating_add(spilled)),
         is_store_in_memory: store.is_in_memory,
         k: state.job.description().k.into(),

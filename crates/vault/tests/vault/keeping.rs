@@ -5,8 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 fn checkpoints_of_any_size_come_back_from_anywhere() {
     let (a, b, c) = (Machine::new(), Machine::new(), Machine::new());
     // The three write from buffers for all of a copy, for a part of it, and from the fewest.
-    a.vault.allow_buffers(64 << 20, 1);
-    b.vault.allow_buffers(8 << 20, 1);
+    let buffers = |buffers| regrow_vault::Allowance { buffers, expected: 1, ..Default::default() };
+    a.vault.allow(buffers(64 << 20));
+    b.vault.allow(buffers(8 << 20));
     for size in [0, 1, MIB - 1, MIB, MIB + 1, 20 * MIB + 5] {
         let (id, blob) = (id(0, size as u64), blob(size));
         a.vault.deposit(id, blob.clone(), Place::Here);
@@ -20,6 +21,21 @@ fn checkpoints_of_any_size_come_back_from_anywhere() {
         assert_eq!(Arc::strong_count(&blob), 1);
     }
     assert_eq!(a.files().len(), 6);
+}
+
+#[test]
+fn frugal_vaults_keep_checkpoints_whole() {
+    let (a, b) = (Machine::new(), Machine::new());
+    for machine in [&a, &b] {
+        machine.vault.allow(regrow_vault::Allowance { is_frugal: true, ..Default::default() });
+    }
+    for size in [8 * MIB, 20 * MIB + 5] {
+        let (id, blob) = (id(0, size as u64), blob(size));
+        a.vault.deposit(id, blob.clone(), Place::Here);
+        a.vault.deposit(id, blob.clone(), b.place);
+        assert_eq!((a.arrival(), b.arrival()), (id, id));
+        [Place::Here, b.place].into_iter().for_each(|place| a.assert_fetches(id, place, &blob));
+    }
 }
 
 #[test]

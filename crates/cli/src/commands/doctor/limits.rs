@@ -4,7 +4,7 @@ use super::findings::{Findings, Topic};
 use super::sizing::ranks_to_host;
 use bytesize::ByteSize;
 use regrow_job::Description;
-use regrow_job::tuning::LEAST_LOG_BUDGET;
+use regrow_job::room::BASIC_LOG_BUDGET;
 use rustix::process::{Resource, getrlimit};
 
 /// A daemon refuses to start with fewer.
@@ -46,7 +46,7 @@ pub fn check(job: &Description, me: usize, findings: &mut Findings) {
         findings.warn(Topic::Limits, text);
     }
     // A sender log is a file in memory, and all of them are mapped by the daemon. One that is chosen takes a quarter at most.
-    let mapped = job.log_memory.unwrap_or(4 * LEAST_LOG_BUDGET);
+    let mapped = job.log_memory.unwrap_or(4 * BASIC_LOG_BUDGET);
     let sizes = [("-f", Resource::Fsize, (2 * mapped).max(SCRATCH)), ("-v", Resource::As, mapped * ranks)];
     for (flag, resource, least) in sizes {
         let Some(most) = getrlimit(resource).current else { continue };

@@ -8,9 +8,9 @@ use crate::words::units::duration;
 use bytesize::ByteSize;
 use regrow_control::deal_ranks;
 use regrow_job::Description;
+use regrow_job::room::{BASIC_LOG_BUDGET, LEAST_STAGING, Room};
 use regrow_job::tuning::{
-    Interval, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET, LEAST_STAGING, LONGEST_INTERVAL, Room, estimated_cost,
-    time_between_losses, worthwhile_log,
+    Interval, LARGEST_LOG_BUDGET, LONGEST_INTERVAL, estimated_cost, time_between_losses, worthwhile_log,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -66,7 +66,7 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
             roomiest_rank = roomiest_rank.min(largest_within(disk.free, 2 * large.generation()));
         }
         let for_state =
-            (facts.memory / ranks).saturating_sub(job.log_memory.unwrap_or(LEAST_LOG_BUDGET) + OVERHEAD);
+            (facts.memory / ranks).saturating_sub(job.log_memory.unwrap_or(BASIC_LOG_BUDGET) + OVERHEAD);
         roomiest_rank = roomiest_rank.min(largest_within(for_state, in_memory(job, large)));
     }
     [Topic::Cpus, Topic::Memory, Topic::Store].into_iter().for_each(|topic| findings.pass(topic));
@@ -107,6 +107,9 @@ fn room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> Room {
     Room {
         memory,
         logs: 0,
+        regrowth: 0,
+        given_log: job.log_memory,
+        receipts: 0,
         growth: state * ranks,
         store,
         is_store_in_memory,
@@ -131,8 +134,8 @@ fn in_memory(job: &Description, room: Room) -> u64 {
 fn check_memory(job: &Description, room: Room, name: &str, facts: &Facts, findings: &mut Findings) {
     let Room { state, ranks, .. } = room;
     let least = (in_memory(job, room) + state.min(LEAST_STAGING) + OVERHEAD).saturating_mul(ranks);
-    let full = least.saturating_add(job.log_memory.unwrap_or(LEAST_LOG_BUDGET).saturating_mul(ranks));
-    let without_overflow = (3 * state + LEAST_LOG_BUDGET).saturating_mul(ranks);
+    let full = least.saturating_add(job.log_memory.unwrap_or(BASIC_LOG_BUDGET).saturating_mul(ranks));
+    let without_overflow = (3 * state + BASIC_LOG_BUDGET).saturating_mul(ranks);
     let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
     if facts.memory < least {
         let text = format!(
@@ -161,8 +164,7 @@ fn check_memory(job: &Description, room: Room, name: &str, facts: &Facts, findin
 fn check_store(job: &Description, state: State, room: Room, name: &str, disk: Disk, findings: &mut Findings) {
     let (ranks, generation) = (room.ranks, room.generation());
     let usually = generation.saturating_mul(2);
-    // Where a share has no place, whole copies make up for it.
-    let tails = (room.k * ranks).saturating_mul(state.bytes + job.first_log_budget());
+    let tails = room.stored_around_loss(job.first_log_budget());
     let at_worst = usually.saturating_add(tails).saturating_add(job.log_spill.saturating_mul(ranks));
     let free = ByteSize(disk.free);
     if disk.free < usually {
