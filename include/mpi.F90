@@ -8516,6 +8516,66 @@ module mpi
       logical, intent(in) :: logical_false
       integer :: ierror
     end subroutine
+    subroutine MPI_Win_create( &
+        base, size, disp_unit, info, comm, &
+        win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
+      integer(MPI_ADDRESS_KIND), intent(in) :: size
+      integer, intent(in) :: disp_unit
+      integer, intent(in) :: info
+      integer, intent(in) :: comm
+      integer :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_create( &
+        base, size, disp_unit, info, comm, &
+        win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
+      integer(MPI_ADDRESS_KIND), intent(in) :: size
+      integer, intent(in) :: disp_unit
+      integer, intent(in) :: info
+      integer, intent(in) :: comm
+      integer :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_allocate( &
+        size, disp_unit, info, comm, baseptr, &
+        win, ierror)
+      import
+      integer(MPI_ADDRESS_KIND), intent(in) :: size
+      integer, intent(in) :: disp_unit
+      integer, intent(in) :: info
+      integer, intent(in) :: comm
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DIR$ IGNORE_TKR baseptr
+      real :: baseptr(*)
+      integer :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_allocate( &
+        size, disp_unit, info, comm, baseptr, &
+        win, ierror)
+      import
+      integer(MPI_ADDRESS_KIND), intent(in) :: size
+      integer, intent(in) :: disp_unit
+      integer, intent(in) :: info
+      integer, intent(in) :: comm
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DIR$ IGNORE_TKR baseptr
+      real :: baseptr(*)
+      integer :: win
+      integer :: ierror
+    end subroutine
     subroutine MPI_Win_allocate_shared( &
         size, disp_unit, info, comm, baseptr, &
         win, ierror)
@@ -8546,6 +8606,76 @@ module mpi
       integer :: win
       integer :: ierror
     end subroutine
+    subroutine MPI_Win_create_dynamic( &
+        info, comm, win, ierror)
+      import
+      integer, intent(in) :: info
+      integer, intent(in) :: comm
+      integer :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_create_dynamic( &
+        info, comm, win, ierror)
+      import
+      integer, intent(in) :: info
+      integer, intent(in) :: comm
+      integer :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_attach( &
+        win, base, size, ierror)
+      import
+      integer, intent(in) :: win
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
+      integer(MPI_ADDRESS_KIND), intent(in) :: size
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_attach( &
+        win, base, size, ierror)
+      import
+      integer, intent(in) :: win
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
+      integer(MPI_ADDRESS_KIND), intent(in) :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_detach( &
+        win, base, ierror)
+      import
+      integer, intent(in) :: win
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_detach( &
+        win, base, ierror)
+      import
+      integer, intent(in) :: win
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_free( &
+        win, ierror)
+      import
+      integer :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_free( &
+        win, ierror)
+      import
+      integer :: win
+      integer :: ierror
+    end subroutine
     subroutine MPI_Win_shared_query( &
         win, rank, size, disp_unit, baseptr, &
         ierror)
@@ -8572,18 +8702,6 @@ module mpi
       !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
       !DIR$ IGNORE_TKR baseptr
       real :: baseptr(*)
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_free( &
-        win, ierror)
-      import
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_free( &
-        win, ierror)
-      import
-      integer :: win
       integer :: ierror
     end subroutine
     subroutine MPI_Win_get_group( &
@@ -8658,6 +8776,406 @@ module mpi
       character(len=*), intent(in) :: win_name
       integer :: ierror
     end subroutine
+    subroutine MPI_Put( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Put( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Get( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Get( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Accumulate( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, op, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Accumulate( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, op, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Get_accumulate( &
+        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
+        result_datatype, target_rank, target_disp, target_count, target_datatype, &
+        op, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: result_count
+      integer, intent(in) :: result_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Get_accumulate( &
+        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
+        result_datatype, target_rank, target_disp, target_count, target_datatype, &
+        op, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: result_count
+      integer, intent(in) :: result_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Fetch_and_op( &
+        origin_addr, result_addr, datatype, target_rank, target_disp, &
+        op, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Fetch_and_op( &
+        origin_addr, result_addr, datatype, target_rank, target_disp, &
+        op, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Compare_and_swap( &
+        origin_addr, compare_addr, result_addr, datatype, target_rank, &
+        target_disp, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
+      !DIR$ IGNORE_TKR compare_addr
+      real :: compare_addr(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Compare_and_swap( &
+        origin_addr, compare_addr, result_addr, datatype, target_rank, &
+        target_disp, win, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
+      !DIR$ IGNORE_TKR compare_addr
+      real :: compare_addr(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Rput( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, request, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Rput( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, request, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Rget( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, request, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Rget( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, win, request, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Raccumulate( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, op, win, request, &
+        ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Raccumulate( &
+        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
+        target_count, target_datatype, op, win, request, &
+        ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Rget_accumulate( &
+        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
+        result_datatype, target_rank, target_disp, target_count, target_datatype, &
+        op, win, request, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: result_count
+      integer, intent(in) :: result_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Rget_accumulate( &
+        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
+        result_datatype, target_rank, target_disp, target_count, target_datatype, &
+        op, win, request, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
+      integer, intent(in) :: origin_count
+      integer, intent(in) :: origin_datatype
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
+      integer, intent(in) :: result_count
+      integer, intent(in) :: result_datatype
+      integer, intent(in) :: target_rank
+      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
+      integer, intent(in) :: target_count
+      integer, intent(in) :: target_datatype
+      integer, intent(in) :: op
+      integer, intent(in) :: win
+      integer :: request
+      integer :: ierror
+    end subroutine
     subroutine MPI_Win_fence( &
         assert, win, ierror)
       import
@@ -8670,6 +9188,76 @@ module mpi
       import
       integer, intent(in) :: assert
       integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_start( &
+        group, assert, win, ierror)
+      import
+      integer, intent(in) :: group
+      integer, intent(in) :: assert
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_start( &
+        group, assert, win, ierror)
+      import
+      integer, intent(in) :: group
+      integer, intent(in) :: assert
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_complete( &
+        win, ierror)
+      import
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_complete( &
+        win, ierror)
+      import
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_post( &
+        group, assert, win, ierror)
+      import
+      integer, intent(in) :: group
+      integer, intent(in) :: assert
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_post( &
+        group, assert, win, ierror)
+      import
+      integer, intent(in) :: group
+      integer, intent(in) :: assert
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_wait( &
+        win, ierror)
+      import
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_wait( &
+        win, ierror)
+      import
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_test( &
+        win, flag, ierror)
+      import
+      integer, intent(in) :: win
+      logical :: flag
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_test( &
+        win, flag, ierror)
+      import
+      integer, intent(in) :: win
+      logical :: flag
       integer :: ierror
     end subroutine
     subroutine MPI_Win_lock( &
@@ -8730,18 +9318,6 @@ module mpi
       integer, intent(in) :: win
       integer :: ierror
     end subroutine
-    subroutine MPI_Win_sync( &
-        win, ierror)
-      import
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_sync( &
-        win, ierror)
-      import
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
     subroutine MPI_Win_flush( &
         rank, win, ierror)
       import
@@ -8750,20 +9326,6 @@ module mpi
       integer :: ierror
     end subroutine
     subroutine PMPI_Win_flush( &
-        rank, win, ierror)
-      import
-      integer, intent(in) :: rank
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_flush_local( &
-        rank, win, ierror)
-      import
-      integer, intent(in) :: rank
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_flush_local( &
         rank, win, ierror)
       import
       integer, intent(in) :: rank
@@ -8782,6 +9344,20 @@ module mpi
       integer, intent(in) :: win
       integer :: ierror
     end subroutine
+    subroutine MPI_Win_flush_local( &
+        rank, win, ierror)
+      import
+      integer, intent(in) :: rank
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_flush_local( &
+        rank, win, ierror)
+      import
+      integer, intent(in) :: rank
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
     subroutine MPI_Win_flush_local_all( &
         win, ierror)
       import
@@ -8789,6 +9365,18 @@ module mpi
       integer :: ierror
     end subroutine
     subroutine PMPI_Win_flush_local_all( &
+        win, ierror)
+      import
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Win_sync( &
+        win, ierror)
+      import
+      integer, intent(in) :: win
+      integer :: ierror
+    end subroutine
+    subroutine PMPI_Win_sync( &
         win, ierror)
       import
       integer, intent(in) :: win
@@ -10162,594 +10750,6 @@ module mpi
       external :: write_conversion_fn
       external :: dtype_file_extent_fn
       integer(MPI_ADDRESS_KIND), intent(in) :: extra_state
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Accumulate( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, op, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Accumulate( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, op, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Compare_and_swap( &
-        origin_addr, compare_addr, result_addr, datatype, target_rank, &
-        target_disp, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
-      !DIR$ IGNORE_TKR compare_addr
-      real :: compare_addr(*)
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Compare_and_swap( &
-        origin_addr, compare_addr, result_addr, datatype, target_rank, &
-        target_disp, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
-      !DIR$ IGNORE_TKR compare_addr
-      real :: compare_addr(*)
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Fetch_and_op( &
-        origin_addr, result_addr, datatype, target_rank, target_disp, &
-        op, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Fetch_and_op( &
-        origin_addr, result_addr, datatype, target_rank, target_disp, &
-        op, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Get( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Get( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Get_accumulate( &
-        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
-        result_datatype, target_rank, target_disp, target_count, target_datatype, &
-        op, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: result_count
-      integer, intent(in) :: result_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Get_accumulate( &
-        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
-        result_datatype, target_rank, target_disp, target_count, target_datatype, &
-        op, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: result_count
-      integer, intent(in) :: result_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Put( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Put( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Raccumulate( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, op, win, request, &
-        ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Raccumulate( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, op, win, request, &
-        ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Rget( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, request, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Rget( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, request, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Rget_accumulate( &
-        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
-        result_datatype, target_rank, target_disp, target_count, target_datatype, &
-        op, win, request, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: result_count
-      integer, intent(in) :: result_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Rget_accumulate( &
-        origin_addr, origin_count, origin_datatype, result_addr, result_count, &
-        result_datatype, target_rank, target_disp, target_count, target_datatype, &
-        op, win, request, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      !DIR$ IGNORE_TKR result_addr
-      real :: result_addr(*)
-      integer, intent(in) :: result_count
-      integer, intent(in) :: result_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: op
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Rput( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, request, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Rput( &
-        origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
-        target_count, target_datatype, win, request, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      !DIR$ IGNORE_TKR origin_addr
-      real :: origin_addr(*)
-      integer, intent(in) :: origin_count
-      integer, intent(in) :: origin_datatype
-      integer, intent(in) :: target_rank
-      integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
-      integer, intent(in) :: target_count
-      integer, intent(in) :: target_datatype
-      integer, intent(in) :: win
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_allocate( &
-        size, disp_unit, info, comm, baseptr, &
-        win, ierror)
-      import
-      integer(MPI_ADDRESS_KIND), intent(in) :: size
-      integer, intent(in) :: disp_unit
-      integer, intent(in) :: info
-      integer, intent(in) :: comm
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      !DIR$ IGNORE_TKR baseptr
-      real :: baseptr(*)
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_allocate( &
-        size, disp_unit, info, comm, baseptr, &
-        win, ierror)
-      import
-      integer(MPI_ADDRESS_KIND), intent(in) :: size
-      integer, intent(in) :: disp_unit
-      integer, intent(in) :: info
-      integer, intent(in) :: comm
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      !DIR$ IGNORE_TKR baseptr
-      real :: baseptr(*)
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_attach( &
-        win, base, size, ierror)
-      import
-      integer, intent(in) :: win
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DIR$ IGNORE_TKR base
-      real :: base(*)
-      integer(MPI_ADDRESS_KIND), intent(in) :: size
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_attach( &
-        win, base, size, ierror)
-      import
-      integer, intent(in) :: win
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DIR$ IGNORE_TKR base
-      real :: base(*)
-      integer(MPI_ADDRESS_KIND), intent(in) :: size
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_complete( &
-        win, ierror)
-      import
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_complete( &
-        win, ierror)
-      import
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_create( &
-        base, size, disp_unit, info, comm, &
-        win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DIR$ IGNORE_TKR base
-      real :: base(*)
-      integer(MPI_ADDRESS_KIND), intent(in) :: size
-      integer, intent(in) :: disp_unit
-      integer, intent(in) :: info
-      integer, intent(in) :: comm
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_create( &
-        base, size, disp_unit, info, comm, &
-        win, ierror)
-      import
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DIR$ IGNORE_TKR base
-      real :: base(*)
-      integer(MPI_ADDRESS_KIND), intent(in) :: size
-      integer, intent(in) :: disp_unit
-      integer, intent(in) :: info
-      integer, intent(in) :: comm
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_create_dynamic( &
-        info, comm, win, ierror)
-      import
-      integer, intent(in) :: info
-      integer, intent(in) :: comm
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_create_dynamic( &
-        info, comm, win, ierror)
-      import
-      integer, intent(in) :: info
-      integer, intent(in) :: comm
-      integer :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_detach( &
-        win, base, ierror)
-      import
-      integer, intent(in) :: win
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DIR$ IGNORE_TKR base
-      real :: base(*)
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_detach( &
-        win, base, ierror)
-      import
-      integer, intent(in) :: win
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
-      !DIR$ IGNORE_TKR base
-      real :: base(*)
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_post( &
-        group, assert, win, ierror)
-      import
-      integer, intent(in) :: group
-      integer, intent(in) :: assert
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_post( &
-        group, assert, win, ierror)
-      import
-      integer, intent(in) :: group
-      integer, intent(in) :: assert
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_start( &
-        group, assert, win, ierror)
-      import
-      integer, intent(in) :: group
-      integer, intent(in) :: assert
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_start( &
-        group, assert, win, ierror)
-      import
-      integer, intent(in) :: group
-      integer, intent(in) :: assert
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_test( &
-        win, flag, ierror)
-      import
-      integer, intent(in) :: win
-      logical :: flag
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_test( &
-        win, flag, ierror)
-      import
-      integer, intent(in) :: win
-      logical :: flag
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Win_wait( &
-        win, ierror)
-      import
-      integer, intent(in) :: win
-      integer :: ierror
-    end subroutine
-    subroutine PMPI_Win_wait( &
-        win, ierror)
-      import
-      integer, intent(in) :: win
       integer :: ierror
     end subroutine
     subroutine MPI_Close_port( &

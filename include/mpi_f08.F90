@@ -210,6 +210,24 @@
 #define PMPIR_Neighbor_alltoallw_init_f08ts_large PMPIR_Neighbor_alltoallw_init_f08ts_large_checked
 #define MPI_Get_address_f08ts MPI_Get_address_f08ts_checked
 #define PMPIR_Get_address_f08ts PMPIR_Get_address_f08ts_checked
+#define MPI_Win_create_f08ts MPI_Win_create_f08ts_checked
+#define PMPIR_Win_create_f08ts PMPIR_Win_create_f08ts_checked
+#define MPI_Win_create_f08ts_large MPI_Win_create_f08ts_large_checked
+#define PMPIR_Win_create_f08ts_large PMPIR_Win_create_f08ts_large_checked
+#define MPI_Win_attach_f08ts MPI_Win_attach_f08ts_checked
+#define PMPIR_Win_attach_f08ts PMPIR_Win_attach_f08ts_checked
+#define MPI_Get_f08ts MPI_Get_f08ts_checked
+#define PMPIR_Get_f08ts PMPIR_Get_f08ts_checked
+#define MPI_Get_f08ts_large MPI_Get_f08ts_large_checked
+#define PMPIR_Get_f08ts_large PMPIR_Get_f08ts_large_checked
+#define MPI_Get_accumulate_f08ts MPI_Get_accumulate_f08ts_checked
+#define PMPIR_Get_accumulate_f08ts PMPIR_Get_accumulate_f08ts_checked
+#define MPI_Get_accumulate_f08ts_large MPI_Get_accumulate_f08ts_large_checked
+#define PMPIR_Get_accumulate_f08ts_large PMPIR_Get_accumulate_f08ts_large_checked
+#define MPI_Fetch_and_op_f08ts MPI_Fetch_and_op_f08ts_checked
+#define PMPIR_Fetch_and_op_f08ts PMPIR_Fetch_and_op_f08ts_checked
+#define MPI_Compare_and_swap_f08ts MPI_Compare_and_swap_f08ts_checked
+#define PMPIR_Compare_and_swap_f08ts PMPIR_Compare_and_swap_f08ts_checked
 #define MPI_Rget_f08ts MPI_Rget_f08ts_checked
 #define PMPIR_Rget_f08ts PMPIR_Rget_f08ts_checked
 #define MPI_Rget_f08ts_large MPI_Rget_f08ts_large_checked
@@ -15400,6 +15418,50 @@ end module mpi_f08
 !buffers PMPIR_Unpack_external_f08ts 1 4
 !buffers MPI_Unpack_external_f08ts_large 1 4
 !buffers PMPIR_Unpack_external_f08ts_large 1 4
+!buffers MPI_Win_create_f08ts 0*
+!buffers PMPIR_Win_create_f08ts 0*
+!buffers MPI_Win_create_f08ts_large 0*
+!buffers PMPIR_Win_create_f08ts_large 0*
+!buffers MPI_Win_attach_f08ts 1*
+!buffers PMPIR_Win_attach_f08ts 1*
+!buffers MPI_Win_detach_f08ts 1
+!buffers PMPIR_Win_detach_f08ts 1
+!buffers MPI_Put_f08ts 0
+!buffers PMPIR_Put_f08ts 0
+!buffers MPI_Put_f08ts_large 0
+!buffers PMPIR_Put_f08ts_large 0
+!buffers MPI_Get_f08ts 0*
+!buffers PMPIR_Get_f08ts 0*
+!buffers MPI_Get_f08ts_large 0*
+!buffers PMPIR_Get_f08ts_large 0*
+!buffers MPI_Accumulate_f08ts 0
+!buffers PMPIR_Accumulate_f08ts 0
+!buffers MPI_Accumulate_f08ts_large 0
+!buffers PMPIR_Accumulate_f08ts_large 0
+!buffers MPI_Get_accumulate_f08ts 0 3*
+!buffers PMPIR_Get_accumulate_f08ts 0 3*
+!buffers MPI_Get_accumulate_f08ts_large 0 3*
+!buffers PMPIR_Get_accumulate_f08ts_large 0 3*
+!buffers MPI_Fetch_and_op_f08ts 0 1*
+!buffers PMPIR_Fetch_and_op_f08ts 0 1*
+!buffers MPI_Compare_and_swap_f08ts 0 1 2*
+!buffers PMPIR_Compare_and_swap_f08ts 0 1 2*
+!buffers MPI_Rput_f08ts 0
+!buffers PMPIR_Rput_f08ts 0
+!buffers MPI_Rput_f08ts_large 0
+!buffers PMPIR_Rput_f08ts_large 0
+!buffers MPI_Rget_f08ts 0*
+!buffers PMPIR_Rget_f08ts 0*
+!buffers MPI_Rget_f08ts_large 0*
+!buffers PMPIR_Rget_f08ts_large 0*
+!buffers MPI_Raccumulate_f08ts 0
+!buffers PMPIR_Raccumulate_f08ts 0
+!buffers MPI_Raccumulate_f08ts_large 0
+!buffers PMPIR_Raccumulate_f08ts_large 0
+!buffers MPI_Rget_accumulate_f08ts 0 3*
+!buffers PMPIR_Rget_accumulate_f08ts 0 3*
+!buffers MPI_Rget_accumulate_f08ts_large 0 3*
+!buffers PMPIR_Rget_accumulate_f08ts_large 0 3*
 !buffers MPI_File_read_f08ts 1
 !buffers PMPIR_File_read_f08ts 1
 !buffers MPI_File_read_f08ts_large 1
@@ -15524,50 +15586,6 @@ end module mpi_f08
 !buffers PMPIR_File_iwrite_shared_f08ts 1
 !buffers MPI_File_iwrite_shared_f08ts_large 1
 !buffers PMPIR_File_iwrite_shared_f08ts_large 1
-!buffers MPI_Accumulate_f08ts 0
-!buffers PMPIR_Accumulate_f08ts 0
-!buffers MPI_Accumulate_f08ts_large 0
-!buffers PMPIR_Accumulate_f08ts_large 0
-!buffers MPI_Compare_and_swap_f08ts 0 1 2
-!buffers PMPIR_Compare_and_swap_f08ts 0 1 2
-!buffers MPI_Fetch_and_op_f08ts 0 1
-!buffers PMPIR_Fetch_and_op_f08ts 0 1
-!buffers MPI_Get_f08ts 0
-!buffers PMPIR_Get_f08ts 0
-!buffers MPI_Get_f08ts_large 0
-!buffers PMPIR_Get_f08ts_large 0
-!buffers MPI_Get_accumulate_f08ts 0 3
-!buffers PMPIR_Get_accumulate_f08ts 0 3
-!buffers MPI_Get_accumulate_f08ts_large 0 3
-!buffers PMPIR_Get_accumulate_f08ts_large 0 3
-!buffers MPI_Put_f08ts 0
-!buffers PMPIR_Put_f08ts 0
-!buffers MPI_Put_f08ts_large 0
-!buffers PMPIR_Put_f08ts_large 0
-!buffers MPI_Raccumulate_f08ts 0
-!buffers PMPIR_Raccumulate_f08ts 0
-!buffers MPI_Raccumulate_f08ts_large 0
-!buffers PMPIR_Raccumulate_f08ts_large 0
-!buffers MPI_Rget_f08ts 0*
-!buffers PMPIR_Rget_f08ts 0*
-!buffers MPI_Rget_f08ts_large 0*
-!buffers PMPIR_Rget_f08ts_large 0*
-!buffers MPI_Rget_accumulate_f08ts 0 3*
-!buffers PMPIR_Rget_accumulate_f08ts 0 3*
-!buffers MPI_Rget_accumulate_f08ts_large 0 3*
-!buffers PMPIR_Rget_accumulate_f08ts_large 0 3*
-!buffers MPI_Rput_f08ts 0
-!buffers PMPIR_Rput_f08ts 0
-!buffers MPI_Rput_f08ts_large 0
-!buffers PMPIR_Rput_f08ts_large 0
-!buffers MPI_Win_attach_f08ts 1
-!buffers PMPIR_Win_attach_f08ts 1
-!buffers MPI_Win_create_f08ts 0
-!buffers PMPIR_Win_create_f08ts 0
-!buffers MPI_Win_create_f08ts_large 0
-!buffers PMPIR_Win_create_f08ts_large 0
-!buffers MPI_Win_detach_f08ts 1
-!buffers PMPIR_Win_detach_f08ts 1
 !buffers MPI_Session_attach_buffer_f08ts 1
 !buffers PMPIR_Session_attach_buffer_f08ts 1
 !buffers MPI_Session_attach_buffer_f08ts_large 1

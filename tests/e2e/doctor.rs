@@ -92,8 +92,8 @@ fn what_is_wrong_with_a_program_is_named() {
     let linking = |library| format!("-Wl,--no-as-needed,-rpath,$PWD -L. -l:{library}");
     let finds = |expected: &[_]| clinic.assert_finds("--log-memory 16MiB", expected);
 
-    clinic.build("MPI_Put(); MPI_Comm_spawn(); socket(); shm_open();", &linking("libcuda.so.1"));
-    let warned = ["MPI_Put", "MPI_Comm_spawn", "network socket", "shared memory", "libcuda"];
+    clinic.build("MPI_Session_init(); MPI_Comm_spawn(); socket(); shm_open();", &linking("libcuda.so.1"));
+    let warned = ["MPI_Session_init", "MPI_Comm_spawn", "network socket", "shared memory", "libcuda"];
     finds(&warned.map(|words| ("warning program", words)));
     clinic.build("", &linking("libmpi.so.40"));
     finds(&[("FATAL job", "Open MPI")]);

@@ -1,5 +1,7 @@
 //! The programs in `tests/programs/mpi/`, which check the MPI calls themselves and pass under MPICH.
 
+mod one_sided;
+
 use regrow_tests::{Job, Program, repository, staged_build, succeed};
 use std::process::Command;
 
@@ -42,7 +44,7 @@ fn on_sixteen_ranks() {
 #[test]
 fn a_call_that_is_not_supported_is_named_in_a_warning() {
     let mut job = Job::run("-n 2", &Program::new("mpi/errors.c", ""));
-    job.wait_for_warning("called MPI_Win_create_dynamic, which failed");
+    job.wait_for_warning("called MPI_Comm_connect, which failed");
     job.finish().assert_passed();
 }
 

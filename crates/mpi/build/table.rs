@@ -68,12 +68,14 @@ impl Call {
 
     /// The arrays whose addresses are used after the call has returned. Sends and files are done with theirs by then.
     pub fn kept_arrays(&self) -> impl Iterator<Item = &Parameter> {
-        let has_request = self.parameters.iter().any(|it| it.kind == Kind::Handle("Request"));
-        let goes_on = has_request && !self.name.starts_with("File_");
+        let is_begun = self.parameters.iter().any(|it| matches!(it.kind, Kind::Handle("Request" | "Win")));
+        let goes_on = is_begun && !self.name.starts_with("File_");
         let reads_later = self.plan.is_some() || self.name.ends_with("_init");
         self.parameters.iter().filter(move |it| match it.kind {
             Kind::Buffer => goes_on && (it.written || reads_later),
-            Kind::Location => self.name == "Get_address",
+            Kind::Location => {
+                matches!(&*self.name, "Get_address" | "Win_create" | "Win_create_c" | "Win_attach")
+            }
             _ => false,
         })
     }

@@ -141,6 +141,9 @@ pub enum Outcome {
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
     Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The call ended early, to serve the [one-sided](crate::rank::ONE_SIDED) messages of these sources, in this order.
+    /// Each has the sequence number of its last.
+    Served(Vec<(Rank, u64)>),
 }
 
 impl Receipt {

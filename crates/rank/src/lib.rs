@@ -27,8 +27,8 @@ pub use call_name::name_call;
 pub use leaving::send_unless_finalized;
 pub use program_buffer::Scattered;
 pub use regrow_interpose::CLOCK_RESOLUTION;
-pub use regrow_protocol::rank::{Address, Pattern, Payload, Request, Status};
-pub use runtime::end_call;
+pub use regrow_protocol::rank::{Address, ONE_SIDED, OneSided, Pattern, Payload, Request, Status};
+pub use runtime::{Server, end_call};
 pub use stack::{allow_trampolines, apart, wipe_for_callback};
 
 use program_buffer::ProgramBuffer;
@@ -36,7 +36,7 @@ use regrow_interpose::Patience;
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_shm::Record;
-use runtime::{Runtime, through_signals, try_with, with};
+use runtime::{Runtime, through_interruptions, try_with, with};
 
 regrow_snapshot::interpose_locks!();
 
@@ -151,7 +151,7 @@ pub unsafe fn receive_scattered(pattern: Pattern, memory: *const dyn Scattered) 
 /// Waits for a request and uses it up. Returns at once if another call has reported it complete.
 pub fn wait(request: Request) -> Status {
     let query = Query { requests: &[request], how_many: HowMany::One, probe: None, blocking: true };
-    through_signals(|runtime| runtime.wait(&query, |engine, link| engine.poll_wait(link, request))).0
+    through_interruptions(|runtime| runtime.wait(&query, |engine, link| engine.poll_wait(link, request))).0
 }
 
 /// The index of a complete request. `requests` must not be empty.
@@ -190,6 +190,21 @@ pub fn probe_or_wait_any(pattern: Pattern, requests: &[Request]) -> Result<Statu
     answer.probed().ok_or_else(|| answer.index().expect("a wait does not miss"))
 }
 
+/// Lets these ranks send messages in the context [`ONE_SIDED`]. `server` gets them inside any later wait or poll.
+pub fn open_service(mut origins: impl Iterator<Item = u32>, server: Server) {
+    with(|runtime| runtime.open_service(&mut origins, server));
+}
+
+/// Undoes one [`open_service`].
+pub fn close_service(mut origins: impl Iterator<Item = u32>) {
+    with(|runtime| runtime.close_service(&mut origins));
+}
+
+/// Serves the one-sided messages that have arrived. Replay serves just the same ones.
+pub fn serve() {
+    through_interruptions(Runtime::look_for_one_sided);
+}
+
 /// Cancels a receive that has not been matched. Either way, the request must still be waited for.
 pub fn cancel(request: Request) {
     with(|runtime| runtime.call(|engine, link| engine.poll_cancel(link, request)));
@@ -201,5 +216,5 @@ pub fn forget(request: Request) {
 }
 
 fn ask(requests: &[Request], how_many: HowMany, probe: Option<Pattern>, blocking: bool) -> Answer {
-    through_signals(|runtime| runtime.ask(Query { requests, how_many, probe, blocking }))
+    through_interruptions(|runtime| runtime.ask(Query { requests, how_many, probe, blocking }))
 }

@@ -1,9 +1,12 @@
 //! Drives the protocol's engine inside a real process: waits when it is pending, and checkpoints when asked.
 
+mod interruption;
+mod service;
 mod threads;
 mod user_signals;
 
-pub use user_signals::through_signals;
+pub use interruption::through_interruptions;
+pub use service::Server;
 
 use crate::checkpoint::{Checkpointer, Returned};
 use crate::guest;
@@ -12,18 +15,20 @@ use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::program_buffer::ProgramBuffer;
 use crate::recorder::Recorder;
+use interruption::Interrupted;
 use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread, thread_notes};
 use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Payload, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
 use rustix::io::FdFlags;
+use service::Service;
 use std::cell::UnsafeCell;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use threads::Stay;
-use user_signals::{Deliveries, Interrupted, before_sleep};
+use user_signals::{Deliveries, before_sleep};
 
 /// Beyond this many bytes of unexpected messages, sources that the program is not waiting for are slowed.
 const UNEXPECTED_LIMIT: usize = 8 << 20;
@@ -55,6 +60,7 @@ pub struct Runtime {
     has_replayed_miss: bool,
     hold_out: HoldOut,
     signals: Deliveries,
+    service: Service,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -225,6 +231,7 @@ impl Runtime {
             has_replayed_miss: false,
             hold_out: HoldOut::default(),
             signals: Deliveries::default(),
+            service: Service::default(),
             pid: own_pid(),
         }
     }
@@ -458,16 +465,20 @@ impl Runtime {
         self.call_unless(None, |_| None, poll)
     }
 
-    /// The same for a wait or a poll of the program's, in which it can be given a signal.
+    /// The same for a wait or a poll of the program's, which a signal or one-sided messages can interrupt.
     pub fn wait<T>(
         &mut self,
         query: &Query,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> Result<T, Interrupted> {
+        let server = self.service.server;
         self.call_unless(
             Some(query),
             |runtime| runtime.signal_in_wait().map(Err),
-            |engine, link| poll(engine, link).map(Ok),
+            |engine, link| {
+                let ended = engine.poll_or_serve(link, query.blocking, &mut poll)?;
+                Ok(ended.map_err(|messages| Interrupted::OneSided(server, messages)))
+            },
         )
     }
 

@@ -154,11 +154,11 @@ static void the_programs_own_handlers_and_codes(void) {
 static void an_unsupported_call_is_named(void) {
     char text[MPI_MAX_ERROR_STRING];
     int length;
-    MPI_Win window;
-    int code = MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &window);
+    MPI_Comm other;
+    int code = MPI_Comm_connect("port", MPI_INFO_NULL, 0, WORLD, &other);
     FAILS(MPI_ERR_UNSUPPORTED_OPERATION, code);
     MPI_Error_string(code, text, &length);
-    CHECK(strstr(text, "MPI_Win_create_dynamic"));
+    CHECK(strstr(text, "MPI_Comm_connect"));
 }
 
 int main(int argc, char **argv) {

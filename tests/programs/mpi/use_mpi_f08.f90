@@ -107,6 +107,29 @@ contains
     call MPI_File_close(file)
   end subroutine
 
+  ! What is fetched comes after the call that was given the section has returned.
+  subroutine sections_in_one_sided_calls()
+    integer, asynchronous :: cells(3), got(2, 3), given(2, 3)
+    type(MPI_Win) :: window
+    type(MPI_Request) :: request
+    integer(MPI_ADDRESS_KIND), parameter :: first = 0
+    given(1, :) = [1, 2, 3] + 10 * rank
+    got = 0
+    call MPI_Win_create(cells, 12_MPI_ADDRESS_KIND, 4, MPI_INFO_NULL, MPI_COMM_WORLD, window)
+    call MPI_Win_fence(0, window)
+    call MPI_Put(given(1, :), 3, MPI_INTEGER, next, first, 3, MPI_INTEGER, window)
+    call MPI_Win_fence(0, window)
+    call MPI_Get(got(1, :), 3, MPI_INTEGER, next, first, 3, MPI_INTEGER, window)
+    call MPI_Win_fence(MPI_MODE_NOSUCCEED, window)
+    if (any(got(1, :) /= given(1, :)) .or. any(got(2, :) /= 0)) error stop 'a section between fences'
+    call MPI_Win_lock(MPI_LOCK_SHARED, next, 0, window)
+    call MPI_Rget(got(2, :), 3, MPI_INTEGER, next, first, 3, MPI_INTEGER, window, request)
+    call MPI_Win_unlock(next, window)
+    if (any(got(2, :) /= given(1, :))) error stop 'a section under a lock'
+    call MPI_Wait(request, MPI_STATUS_IGNORE)
+    call MPI_Win_free(window)
+  end subroutine
+
   subroutine objects()
     type(MPI_Comm) :: node, copy, graph
     type(MPI_Win) :: window
@@ -144,6 +167,7 @@ program use_mpi_f08
   call awkward_sections()
   call sections_longer_than_their_messages()
   call collectives()
+  call sections_in_one_sided_calls()
   call objects()
   call a_name_may_end_as_in_c()
   if (MPI_Wtime() < 0) error stop 'time'

@@ -4,8 +4,8 @@
 //! which lives until the operation completes. The operation may use only a part of that, while the program or another
 //! operation changes the rest of the array. So only the bytes that have changed in the copy are copied back.
 
-use super::Slot;
 use super::descriptor::Array;
+use super::{Buffer, Slot};
 use crate::constants::ERR_BUFFER;
 use crate::error::end_job;
 use crate::request::{self, Request};
@@ -74,12 +74,18 @@ impl Section {
         (section.copy.as_mut_ptr(), Some(section))
     }
 
-    /// Copies the result out now, or leaves that to `request` if the call made one.
-    pub fn after_call(mut self, request: Option<Slot<Request>>) {
+    /// Copies the result out now, or leaves that to the one-sided operation or the `request` that the call made.
+    pub fn after_call(self, request: Option<Slot<Request>>) {
+        let Some(mut section) = crate::window::keep_section(self) else { return };
         match request.and_then(|slot| slot.handle().ok()) {
-            Some(handle) => request::keep_section(handle, self),
-            None => self.copy_out(),
+            Some(handle) => request::keep_section(handle, section),
+            None => section.copy_out(),
         }
+    }
+
+    /// Whether a call that was given `buffer` works on this copy.
+    pub fn is_at(&self, buffer: Buffer) -> bool {
+        self.copy.as_ptr() == buffer.address()
     }
 
     pub fn copy_in(&mut self) {

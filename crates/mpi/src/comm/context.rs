@@ -80,4 +80,9 @@ impl Context {
     pub fn construction(self) -> u64 {
         self.0 + 2
     }
+
+    /// For the operations that `MPI_Win_complete` sends.
+    pub fn epochs(self) -> u64 {
+        self.0 + 3
+    }
 }

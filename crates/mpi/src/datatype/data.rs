@@ -9,7 +9,7 @@ use super::Datatype;
 use super::layout::{Layout, Run};
 use super::shape::product;
 use crate::abi::Buffer;
-use crate::constants::{BYTE, ERR_BUFFER, ERR_COUNT};
+use crate::constants::{ERR_BUFFER, ERR_COUNT};
 use crate::error::{Result, ensure, natural};
 use crate::handle::Handle;
 use crate::scratch::Scratch;
@@ -33,9 +33,7 @@ impl Data {
     #[inline(always)]
     pub fn new(buffer: Buffer, count: i64, datatype: Handle<Datatype>) -> Result<Self> {
         let count = natural(count, ERR_COUNT, "The count")?;
-        // MPICH does not look at the datatype of an empty message, so programs leave it null.
-        let stand_in = |error| if count == 0 { Handle::new(BYTE).get() } else { Err(error) };
-        Self::of(buffer, count, Datatype::committed(datatype).or_else(stand_in)?)
+        Self::of(buffer, count, Datatype::of_items(count, datatype)?)
     }
 
     #[inline(always)]
@@ -69,6 +67,10 @@ impl Data {
             "The buffers for sending and receiving are the same. Use MPI_IN_PLACE."
         );
         Ok(())
+    }
+
+    pub fn buffer(&self) -> Buffer {
+        self.buffer
     }
 
     pub fn count(&self) -> usize {

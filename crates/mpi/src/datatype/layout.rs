@@ -6,7 +6,9 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Layout {
     Empty,
     Block {

@@ -21,10 +21,10 @@ use std::rc::Rc;
 pub use data::Data;
 pub use element::Element;
 pub use layout::Run;
-pub use shape::Shape;
+pub use shape::{Shape, product};
 
 use crate::attribute::{self, Attributes, HasAttributes};
-use crate::constants::{DATATYPE_NULL, ERR_TYPE};
+use crate::constants::*;
 use crate::error::{Result, ensure};
 use crate::handle::{Handle, object};
 
@@ -68,6 +68,24 @@ impl Datatype {
             name: RefCell::default(),
             attributes: Attributes::default(),
         }
+    }
+
+    /// One that describes another rank's datatype, and gets no handle.
+    pub fn unnamed(shape: Shape) -> Self {
+        Self::new(shape, COMBINER_NAMED, Vec::new(), Vec::new())
+    }
+
+    pub fn is_predefined(&self) -> bool {
+        matches!(
+            self.recipe.combiner,
+            COMBINER_NAMED | COMBINER_F90_INTEGER | COMBINER_F90_REAL | COMBINER_F90_COMPLEX
+        )
+    }
+
+    /// The datatype of `count` items. MPICH does not look at that of an empty message, so programs leave it null.
+    #[inline(always)]
+    pub fn of_items(count: usize, handle: Handle<Self>) -> Result<Rc<Self>> {
+        Self::committed(handle).or_else(|error| if count == 0 { Handle::new(BYTE).get() } else { Err(error) })
     }
 
     /// Frees one copy of the handle, and the attributes with the last.

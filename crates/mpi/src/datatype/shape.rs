@@ -1,5 +1,7 @@
 //! A datatype's type map and bounds. Every constructor is a combination of repeating, joining and resizing.
 
+use serde::{Deserialize, Serialize};
+
 use super::Element;
 use super::layout::Layout;
 use super::signature::Signature;
@@ -9,7 +11,7 @@ use crate::error::{Result, ensure};
 /// Far above any real datatype, and far enough below 2^63 that adding a few never overflows.
 const LARGEST: i128 = 1 << 60;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shape {
     pub layout: Layout,
     pub signature: Signature,
@@ -24,7 +26,7 @@ pub struct Shape {
     marked: Bounds,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Bounds {
     lower: Option<i64>,
     upper: Option<i64>,

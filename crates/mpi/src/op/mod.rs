@@ -8,8 +8,8 @@ use std::rc::Rc;
 
 use crate::abi::{Buffer, Callback, Closure, Out, Slot, Word};
 use crate::constants::*;
-use crate::datatype::{Data, Datatype};
-use crate::error::{Result, bail, ensure};
+use crate::datatype::{Data, Datatype, Shape};
+use crate::error::{Error, Result, ensure};
 use crate::handle::{Handle, object};
 use crate::scratch::Scratch;
 use kernels::Kernel;
@@ -44,6 +44,12 @@ impl Op {
     }
 }
 
+/// The loop of a predefined operation.
+pub fn kernel(op: i32, shape: &Shape) -> Result<Kernel> {
+    kernels::find(op, shape)
+        .ok_or_else(|| Error::new(ERR_OP, "MPI does not define this operation on this datatype."))
+}
+
 /// An operation that suits a datatype, ready to apply to packed bytes.
 pub struct Reducer {
     datatype: Rc<Datatype>,
@@ -69,10 +75,7 @@ impl Reducer {
                 convention: convention.borrow().clone(),
                 datatype: handle.retain(),
             },
-            Op::Predefined(op) => match kernels::find(*op, &datatype.shape) {
-                Some(kernel) => Method::Kernel(kernel),
-                None => bail!(ERR_OP, "MPI does not define this operation on this datatype."),
-            },
+            Op::Predefined(op) => Method::Kernel(kernel(*op, &datatype.shape)?),
         };
         Ok(Self { datatype, method })
     }

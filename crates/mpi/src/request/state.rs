@@ -9,6 +9,7 @@ use crate::point::receive::Receiving;
 use crate::point::to_self;
 use crate::progress::{self, Task};
 use crate::status::Status;
+use crate::window::Answer;
 
 pub enum State {
     /// A persistent request that has not been started.
@@ -17,6 +18,8 @@ pub enum State {
     Receiving(Receiving),
     /// A synchronous send.
     Sending(regrow_rank::Request),
+    /// A one-sided operation that has a result.
+    Fetching(Rc<Answer>),
     Working(Task<Result<()>>),
     Generalized(Rc<Generalized>),
 }
@@ -62,6 +65,7 @@ impl State {
             Self::Done(_) => Stage::Complete,
             Self::Receiving(receiving) => Stage::Pending(receiving.request()),
             Self::Sending(request) => Stage::Pending(*request),
+            Self::Fetching(answer) => answer.pending().map_or(Stage::Complete, Stage::Pending),
             Self::Working(task) => match task.take_outcome() {
                 Some(result) => {
                     *self = Self::Done(Outcome { status: Status::EMPTY, error: result.err() });
@@ -88,6 +92,7 @@ impl State {
                 to_self::note_ended(request);
                 Outcome::of(Status::EMPTY)
             }
+            Self::Fetching(answer) => Outcome { status: Status::EMPTY, error: answer.finish().err() },
             Self::Inactive | Self::Working(_) => Outcome::of(Status::EMPTY),
         }
     }
@@ -103,7 +108,8 @@ impl State {
             Self::Generalized(generalized) => generalized.free()?,
             // MPI forbids freeing a collective in progress. It may still write to the copies, so they stay.
             Self::Working(_) => std::mem::forget(sections),
-            Self::Inactive | Self::Done(_) => {}
+            // Its epoch finishes an answer.
+            Self::Inactive | Self::Done(_) | Self::Fetching(_) => {}
         }
         Ok(())
     }

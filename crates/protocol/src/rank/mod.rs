@@ -39,6 +39,16 @@ pub struct Address {
     pub tag: i32,
 }
 
+/// The context of messages that no receive takes. Their receiver [serves](Engine::poll_or_serve) them as it waits or polls.
+pub const ONE_SIDED: u64 = u64::MAX;
+
+/// A message in the context [`ONE_SIDED`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct OneSided {
+    pub source: Rank,
+    pub payload: Vec<u8>,
+}
+
 /// A receive or a synchronous send in progress. Only waiting for it, or forgetting it, uses it up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Request(u32);

@@ -3,7 +3,7 @@
 //! Each is a receipt. A wait that it interrupts ends with that receipt, and begins anew once the handler has run.
 //! The handler runs outside the runtime, so what it does with files and clocks is recorded as usual.
 
-use super::{Runtime, own_pid, try_with, with};
+use super::{Interrupted, Runtime, own_pid, try_with};
 use crate::link::Link;
 use crate::owner_lock::has_had_threads;
 use crate::recorder::finish_recall;
@@ -18,9 +18,6 @@ use std::collections::VecDeque;
 const MARK: &[u8] = b"\0the user's signal";
 /// In place of a number of sleeps.
 const IN_WAIT: u64 = u64::MAX;
-
-/// A call has ended early, so that the program can be given this signal.
-pub struct Interrupted(i32);
 
 #[derive(Default)]
 pub struct Deliveries {
@@ -71,17 +68,6 @@ impl Deliveries {
     }
 }
 
-/// Repeats a wait or a poll until no signal has interrupted it.
-#[inline]
-pub fn through_signals<T>(mut call: impl FnMut(&mut Runtime) -> Result<T, Interrupted>) -> T {
-    loop {
-        match with(&mut call) {
-            Ok(result) => return result,
-            Err(signal) => signal.deliver(),
-        }
-    }
-}
-
 /// With threads, timing may decide how often the program sleeps, and a sleep may be for another thread.
 pub fn before_sleep() -> Sleep {
     let (mut due, mut sleep) = (None, Sleep::AsAsked);
@@ -94,16 +80,7 @@ pub fn before_sleep() -> Sleep {
             }
         });
     }
-    due.map(Interrupted::deliver).map_or(sleep, |()| Sleep::Interrupted)
-}
-
-impl Interrupted {
-    /// Its handler has run when this returns, unless it is blocked.
-    #[cold]
-    fn deliver(self) {
-        // SAFETY: the program's own handler is all that runs.
-        unsafe { libc::raise(self.0) };
-    }
+    due.map(Interrupted::handle).map_or(sleep, |()| Sleep::Interrupted)
 }
 
 impl Runtime {
@@ -161,7 +138,7 @@ impl Runtime {
         if finish_recall(&mut self.engine, &mut self.link) == Recalled::Live {
             self.engine.note(&mut self.link, Some(delivery.encode()));
         }
-        Interrupted(USER_SIGNALS[delivery.kind])
+        Interrupted::Signal(USER_SIGNALS[delivery.kind])
     }
 }
 

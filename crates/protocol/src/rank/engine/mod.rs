@@ -3,6 +3,7 @@
 mod readings;
 mod recording;
 mod replay;
+mod service;
 mod waits;
 
 use super::envelope::{Envelope, Header};
@@ -17,6 +18,7 @@ use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
 use recording::Reliance;
 use replay::{Missing, Replay};
+use service::Service;
 use std::collections::{BTreeSet, VecDeque};
 
 /// How many outcomes must have followed a pattern before it is forecast.
@@ -53,6 +55,7 @@ pub struct Engine<B> {
     cycles: Cycles,
     choices: Choices,
     reliance: Reliance,
+    service: Service,
     call: Call,
     /// The call of the latest [short receipt](crate::short_receipt) that was made or replayed.
     short_base: Call,
@@ -100,6 +103,7 @@ impl<B: Buffer> Engine<B> {
             cycles: Cycles::new(),
             choices: Choices::new(),
             reliance: Reliance::default(),
+            service: Service::default(),
             call: ORIGIN,
             short_base: 0,
             missed: None,
@@ -363,6 +367,8 @@ impl<B: Buffer> Engine<B> {
         self.replay.as_ref().is_some_and(|replay| replay.needs == Some(source))
             || probe.is_some_and(|pattern| pattern.source.is_none_or(|probed| probed == source))
             || self.mailbox.awaits(source)
+            // A one-sided message may lie behind any number of unexpected ones.
+            || self.service.is_open_to(source) && self.replay.is_none() && !self.is_sending
     }
 }
 

@@ -151,10 +151,13 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// Comes before the program learns what a forecast may have decided. A successor breaks new ground at a call that was
-    /// passed and has no receipt, and would decide otherwise. Forecasts of named receives decide nothing.
+    /// passed and has no receipt, and would decide otherwise. Forecasts of named receives decide nothing. But a call
+    /// that served nothing might have served something.
     #[inline]
     pub(super) fn record_passes(&mut self, port: &mut impl Port) {
-        if self.has_passed && (self.cycles.plan.end() > 0 || self.choices.plan.end() > 0) {
+        if self.has_passed
+            && (self.cycles.plan.end() > 0 || self.choices.plan.end() > 0 || self.service.is_open())
+        {
             self.record_misses(port);
         }
     }

@@ -5,7 +5,7 @@ use crate::Rank;
 use crate::ids::crc;
 use crate::rank::envelope::{self, Header, TRAILER};
 use crate::rank::requests::State;
-use crate::rank::{Arrival, Buffer, Port, Request, Stall, Status};
+use crate::rank::{Arrival, Buffer, ONE_SIDED, Port, Request, Stall, Status};
 use std::collections::VecDeque;
 
 /// An unexpected payload gets room for up to this much at once, rather than being copied whenever it outgrows it.
@@ -95,7 +95,13 @@ impl<B: Buffer> Mailbox<B> {
                         }
                         let receive = *receive;
                         peer.cursor = AT_HEADER;
-                        receive.into_iter().for_each(|request| self.finish_receive(request));
+                        if let Some(request) = receive {
+                            self.finish_receive(request);
+                        } else if let Some(message) = peer.unexpected.back()
+                            && message.envelope.context == ONE_SIDED
+                        {
+                            self.one_sided.entry(source).or_default().push_back(message.sequence);
+                        }
                     }
                 }
             }

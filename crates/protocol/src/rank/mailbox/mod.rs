@@ -5,6 +5,7 @@
 
 mod arriving;
 mod destinations;
+mod one_sided;
 mod reach;
 mod replay;
 
@@ -60,6 +61,8 @@ pub struct Mailbox<B> {
     deferred: VecDeque<Request>,
     /// The source of each unexpected message and what it is matched by, in the order of arrival.
     by_arrival: BTreeMap<i64, (Rank, u64, i32)>,
+    /// The sequence numbers of those that are one-sided and whole, by source. No list is empty.
+    one_sided: BTreeMap<Rank, VecDeque<u64>>,
     pub next_receive: u64,
     arrivals: i64,
     pub requests: Requests<B>,
@@ -106,6 +109,7 @@ impl<B: Buffer> Mailbox<B> {
             wildcards: VecDeque::new(),
             deferred: VecDeque::new(),
             by_arrival: BTreeMap::new(),
+            one_sided: BTreeMap::new(),
             next_receive: ORIGIN,
             arrivals: 0,
             requests: Requests::new(),

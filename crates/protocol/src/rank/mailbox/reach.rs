@@ -9,7 +9,7 @@ use crate::{ORIGIN, Rank};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Reach {
-    /// How many messages of each source the program has waited for.
+    /// How many messages of each source the program has waited for, or served.
     collected: Vec<u64>,
     /// How many receives it has posted and not waited for, and the most that there have been.
     open: u64,
@@ -33,7 +33,13 @@ impl Reach {
     #[inline]
     pub fn note_collected(&mut self, source: Option<Rank>) {
         self.open -= 1;
-        let Some(source) = source.map(|source| source as usize) else { return };
+        source.into_iter().for_each(|source| self.note_taken(source));
+    }
+
+    /// The program has had a message, with or without a receive.
+    #[inline]
+    pub fn note_taken(&mut self, source: Rank) {
+        let source = source as usize;
         if self.collected.len() <= source {
             self.collected.resize(source + 1, 0);
         }
