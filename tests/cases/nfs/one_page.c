@@ -1,5 +1,5 @@
 /* Each rank reads the file `page`, and then sets its own byte there: by a store through a mapping, or by a write.
- * A second argument has it wait for the file `go`, `before` or `after` it maps. */
+ * A second argument has it wait for the file `go` first. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -7,8 +7,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-static void wait_if(int should) {
-    if (!should) return;
+static void await_go(void) {
     puts("waiting"), fflush(stdout);
     for (int is_there = 0; !is_there; usleep(100000)) {
         int is_seen = !access("go", F_OK);
@@ -18,13 +17,11 @@ static void wait_if(int should) {
 
 int main(int argc, char **argv) {
     int rank, is_store = !strcmp(argv[1], "store");
-    const char *when = argc > 2 ? argv[2] : "";
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    wait_if(!strcmp(when, "before"));
+    if (argc > 2) await_go();
     int file = open("page", O_RDWR);
     char old, *bytes = is_store ? mmap(NULL, 2, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0) : NULL;
-    wait_if(!strcmp(when, "after"));
     if (is_store ? *bytes != '.' : pread(file, &old, 1, 0) != 1) return 3;
     MPI_Barrier(MPI_COMM_WORLD);
     if (is_store) bytes[rank] = 'x';

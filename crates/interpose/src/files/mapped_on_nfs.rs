@@ -6,8 +6,6 @@ use super::location::Location;
 use super::reopening::with_own;
 use super::table::{Kind, examine};
 use crate::Session;
-use crate::syscall::{Syscall, borrow};
-use regrow_shm::{Board, fd};
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, CWD, OFlags, Statx, StatxFlags};
 use std::collections::BTreeMap;
@@ -27,11 +25,7 @@ enum Known {
 }
 
 #[derive(Default)]
-pub struct MappedOnNfs {
-    files: BTreeMap<FileId, (Location, Known)>,
-    /// The leg, and the ranks on this computer, when the writable mappings were last noted.
-    placement: (u32, u64),
-}
+pub struct MappedOnNfs(BTreeMap<FileId, (Location, Known)>);
 
 fn changed(status: &Statx) -> FileTime {
     FileTime::new(status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec)
@@ -54,33 +48,13 @@ fn refresh(at: &mut Location, known: Known) -> rustix::io::Result<Known> {
 }
 
 impl Session<'_> {
-    /// For those that were made before a recovery or a resume.
-    fn note_writable_mappings(&mut self) {
-        if self.outside.files.mappings.is_empty() {
-            return;
-        }
-        let (files, board) = (&mut self.outside.files, Board(borrow(fd::BOARD)));
-        let placement = (board.leg(), board.ranks_here());
-        if std::mem::replace(&mut files.mapped_on_nfs.placement, placement) == placement {
-            return;
-        }
-        let is_shared = |call: Syscall| call.int(3) & libc::MAP_SHARED != 0;
-        let shared = files.mappings.values().filter(|it| is_shared(it.call)).map(|it| &it.file);
-        for file in shared
-            .filter(|it| it.flags & libc::O_ACCMODE == libc::O_RDWR && regrow_nfs::is_at(CWD, &it.at.path))
-        {
-            super::parted::note_mapping(&file.at.path, file.at.id.inode);
-        }
-    }
-
     /// It makes no receipt.
     pub(super) fn refresh_mappings(&mut self, may_have_received: bool) {
-        self.note_writable_mappings();
         let files = &mut self.outside.files;
         if !(files.own_disk.spans_hosts && (may_have_received || files.has_learnt)) {
             return;
         }
-        let mut earlier = std::mem::take(&mut files.mapped_on_nfs.files);
+        let mut earlier = std::mem::take(&mut files.mapped_on_nfs.0);
         let real =
             files.mappings.values().filter(|it| !it.is_replayed && it.call.int(2) & libc::PROT_WRITE == 0);
         let may_change = real
@@ -92,7 +66,7 @@ impl Session<'_> {
                 Known::Exempt => known,
                 _ => self.persist("read a file that it has mapped", |_| refresh(&mut at, known)),
             };
-            self.outside.files.mapped_on_nfs.files.insert(id, (at, known));
+            self.outside.files.mapped_on_nfs.0.insert(id, (at, known));
         }
     }
 }

@@ -8,38 +8,49 @@ use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
 use regrow_shm::Board;
+use regrow_undo::own_disks::Lists;
+use rustix::fs::CWD;
 use rustix::io::{Errno, Result};
 use std::os::fd::BorrowedFd;
 
 /// `is_at_risk` comes before the look at the lists, so of two ranks that race, one sees both the other's deed and its arrival.
 fn doubt_if_parted(deed: &str, is_at_risk: impl Fn(&Board<BorrowedFd>) -> Result<bool>) {
-    let board = Board::lent().or_else(Board::inherited);
-    let Some(board) = board.filter(|it| it.ranks_here() != 0 && it.lists_own_disks()) else { return };
+    let Some(board) = Board::lent().or_else(Board::inherited).filter(Board::lists_own_disks) else { return };
     let _lifted = crate::lift_limits();
-    let look =
-        |_| with_lists(&board, |it| Ok(is_at_risk(&board)? && it.follow().map(|()| it.is_group_parted())?));
-    if crate::outage::patiently(look).unwrap_or(true) {
+    let look = |lists: &mut Lists| {
+        if !is_at_risk(&board)? || board.ranks_here() == 0 {
+            return Ok(false);
+        }
+        lists.follow().map(|()| lists.is_group_parted())
+    };
+    if crate::outage::patiently(|_| with_lists(&board, look)).unwrap_or(true) {
         board.note_doubt(&format!(
             "{deed}. The ranks of its first computer have been parted, and on NFS they can then erase each other's bytes"
         ));
     }
 }
 
-/// The rank, its script or a child has a writable shared mapping of this file on NFS.
+/// The rank, its script or a child makes a writable shared mapping of this file on NFS. No archive holds one.
+///
+/// One link names the group's first rank to do so in this leg, and a second is there once another has.
 pub(super) fn note_mapping(path: &[u8], inode: u64) {
-    doubt_if_parted(
-        &format!("stores into {} through a mapping, as another rank does", show(path)),
-        |board| {
-            let name = format!("/stores-{:x}", key(&(board.group(), board.leg(), inode)));
-            let (link, rank) = ([&board.claims(), name.as_bytes()].concat(), board.rank().to_string());
-            match rustix::fs::symlink(&rank, &link[..]) {
-                Err(Errno::EXIST) => {
-                    Ok(rustix::fs::readlink(&link[..], Vec::new())?.as_bytes() != rank.as_bytes())
-                }
-                made => made.map(|()| false),
-            }
-        },
-    );
+    let deed = format!("stores into {} through a mapping, as another rank has done", show(path));
+    doubt_if_parted(&deed, |board| {
+        let (file, rank) = (key(&(board.group(), board.leg(), inode)), board.rank().to_string());
+        let [first, other] =
+            ["first", "other"].map(|it| [board.claims(), format!("/stores-{file:x}-{it}").into()].concat());
+        let link = |path: &[u8]| match rustix::fs::symlink(&rank, path) {
+            Err(Errno::EXIST) => Ok(()),
+            made => made,
+        };
+        link(&first)?;
+        if rustix::fs::readlink(&first[..], Vec::new())?.as_bytes() != rank.as_bytes() {
+            link(&other)?;
+        }
+        regrow_nfs::refresh_at(CWD, &other)
+            .or_else(|it| if it == Errno::NOENT { Ok(()) } else { Err(it) })?;
+        Ok(rustix::fs::lstat(&other[..]).is_ok())
+    });
 }
 
 /// A signal handler that has interrupted Regrow takes no turn to append.
