@@ -102,3 +102,14 @@ fn a_resume_puts_back_every_deleted_file_in_some_order() {
     files.sort();
     assert_eq!(files, ["a", "b", "c"].map(|name| (name.into(), name.into())));
 }
+
+/// Its note is left by hand, since a real one needs another computer.
+#[test]
+fn a_resume_that_fell_silent_while_it_put_files_back_leaves_a_doubt() {
+    let mut job = after_errand(ONE, "true");
+    job.stop_with_archive();
+    job.regrow("resume job --no-start");
+    fs::write(job.path("job/legs/1/putting-back-on-elsewhere"), "").unwrap();
+    job.resume("");
+    job.stop_with_doubt("a resume on elsewhere was putting files back");
+}

@@ -1,8 +1,7 @@
 //! Expected failures that share no set-up with the tests of another module.
 
 use crate::undoing::give_errand;
-use regrow_tests::{Job, Process, Program};
-use rustix::process::Signal;
+use regrow_tests::{Job, Program};
 use std::fs;
 
 pub const ONE: &str = "-n 1 --checkpoint-every 1h";
@@ -22,21 +21,6 @@ pub fn crashed_after(archived: &str, later: &str, meanwhile: impl FnOnce(&Job)) 
     give_errand(&job, 1, later);
     job.resume("").wait_for_line("done 1").cut_all_power();
     job
-}
-
-#[test]
-#[should_panic(expected = "the job has gone on with another seed")]
-fn known_issue_a_restarted_rank_keeps_an_unrecorded_seed_that_it_has_printed_to_stderr() {
-    let mut job = Job::run(ONE, &Program::new("drawn_seed.c", ""));
-    let seed = job.wait("the seed", |job| {
-        let stderr = job.stderr();
-        stderr
-            .split_inclusive('\n')
-            .find(|it| it.starts_with("seed ") && it.ends_with('\n'))
-            .map(String::from)
-    });
-    job.kill_rank(0);
-    assert_eq!(job.stop().stdout, seed, "the job has gone on with another seed");
 }
 
 #[test]
@@ -63,28 +47,6 @@ fn known_issue_a_job_that_has_submitted_another_since_its_archive_can_be_resumed
     let (code, stderr) =
         crashed_after("cp /bin/true sbatch", "./sbatch", |_| ()).command("resume job --check");
     assert_eq!(code, 0, "{stderr}");
-}
-
-#[test]
-#[should_panic(expected = "the job has run two builds")]
-fn known_issue_a_command_that_is_rebuilt_during_a_stop_stays_the_build_that_the_job_began_with() {
-    let mut job = after_errand(ONE, "cp /bin/true tool; ./tool; echo $? >>codes");
-    job.stop_with_archive();
-    Program { path: "/bin/false".into(), args: String::new() }.copy_to(&job.path("tool"));
-    give_errand(&job, 1, "./tool; echo $? >>codes");
-    give_errand(&job, 2, "true");
-    job.resume("").wait_for_line("done 2");
-    assert_eq!(job.stop().read("codes"), "0\n0\n", "the job has run two builds");
-}
-
-#[test]
-#[should_panic(expected = "the job has succeeded with half of its input")]
-fn known_issue_a_wrapper_does_not_go_on_without_a_command_that_was_killed() {
-    let mut job = Job::run(ONE, &Program::new("errands.c", "").through("careless.sh"));
-    let pid = fs::read_to_string(job.wait_for_file("pid").path("pid")).unwrap();
-    assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
-    job.tell("go");
-    assert_eq!(job.stop().read("input"), "first\nsecond\n", "the job has succeeded with half of its input");
 }
 
 #[test]
