@@ -51,6 +51,8 @@ pub enum Bug {
     FallBackWithShortTails,
     /// A send does not wait for the forecasts that have stood in for receipts.
     IgnoreForeseen,
+    /// A call that has served one-sided messages makes no receipt.
+    ServeUnrecorded,
     /// A source says that a wait is in vain, however much it has sent.
     OverlookSent,
     /// A source says that a wait is in vain, though it has steps left to replay.

@@ -119,6 +119,22 @@ catalogue! {
         ..FORECAST_LOST
     }.calm(1);
 
+    /// A one-sided message is served in the first wait or in the second, and the rank dies before or after that is saved.
+    SERVED = Scenario {
+        programs: &[
+            &[Expose, Foretell, Post(Some(1)), Wait, SendTo(1), Post(Some(1)), Wait, SendTo(1), Finish],
+            &[Put(0), SendTo(0), SendTo(0), Finish],
+        ],
+        ..FORECAST_LOST
+    }.calm(0);
+    /// A zombie may serve what its successor does not.
+    SERVED_BY_ZOMBIE = Scenario {
+        programs: &[&[Expose, Foretell, Post(Some(1)), Wait, SendTo(1), Finish], &[Put(0), SendTo(0), Finish]],
+        ..FORECAST_ZOMBIE
+    };
+    /// The origin replays too, and the target waits for what it served.
+    SERVED_AND_BOTH_LOST = Scenario { programs: SERVED_BY_ZOMBIE.programs, ..FORECAST_CYCLE };
+
     /// With no fault, a lane is closed and opened, loses pieces, and is overtaken by the daemons.
     LANE = Scenario::new(&[&[Send, Send, Send], &[Receive, Receive, Receive]], &[])
         .calm(1).replicas(1, 2).lanes(&[(0, 1)]).whims(2);

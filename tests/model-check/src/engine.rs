@@ -5,7 +5,7 @@ use crate::process::{MOST_RANKS, Streams};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::{
-    Address, Arrival, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Request, Stall,
+    Address, Arrival, Buffer, Engine, HowMany, ONE_SIDED, Pattern, Port, Query, Report, Request, Stall,
 };
 use regrow_protocol::receipt::{Call, Outcome};
 use regrow_protocol::{Destination, Incarnation, Mark, Rank};
@@ -24,6 +24,7 @@ pub struct Driver {
     /// A request that a choice has returned, and that is still to be waited for.
     chosen: Option<Request>,
     is_in_call: bool,
+    ranks: Rank,
     /// A digest of all that timing has decided.
     state: u8,
 }
@@ -40,8 +41,8 @@ pub struct Link<'a> {
 
 impl Driver {
     pub fn new(ranks: usize) -> Driver {
-        let engine = Engine::new(ranks as Rank, usize::MAX);
-        Driver { engine, script: None, open: Vec::new(), chosen: None, is_in_call: false, state: 0 }
+        let (engine, ranks) = (Engine::new(ranks as Rank, usize::MAX), ranks as Rank);
+        Driver { engine, ranks, script: None, open: Vec::new(), chosen: None, is_in_call: false, state: 0 }
     }
 
     /// Goes on with a step until it has finished or stalls.
@@ -84,13 +85,15 @@ impl Driver {
             Step::Probe(source) => {
                 let probe = Some(Pattern { source: Some(source), context: 0, tag: None });
                 let query = Query { requests: &[], how_many: HowMany::One, probe, blocking: false };
-                let found = self.call(|engine| engine.poll_query(link, query))?.probed();
+                let found =
+                    self.serving(link, false, |engine, link| engine.poll_query(link, query))?.probed();
                 self.notice(found.map_or(0, |found| found.tag as u8 + 1));
             }
-            Step::SendTo(to) | Step::SendTagged(to) => {
+            Step::Expose => self.engine.open_service(0..self.ranks),
+            Step::SendTo(to) | Step::SendTagged(to) | Step::Put(to) => {
+                let context = if step == Step::Put(to) { ONE_SIDED } else { 0 };
                 let tag = i32::from(step == Step::SendTagged(to));
-                let mut sending =
-                    self.engine.start_send(Address { to, context: 0, tag }, &[self.state], false);
+                let mut sending = self.engine.start_send(Address { to, context, tag }, &[self.state], false);
                 self.engine.poll_send(link, &mut sending, &[self.state])?;
                 // So no two of its messages are alike.
                 self.notice(0);
@@ -108,7 +111,7 @@ impl Driver {
     }
 
     fn wait(&mut self, request: Request, link: &mut Link) -> Result<(), Stall> {
-        let (status, buffer) = self.call(|engine| engine.poll_wait(link, request))?;
+        let (status, buffer) = self.serving(link, true, |engine, link| engine.poll_wait(link, request))?;
         self.notice(status.source as u8);
         self.notice(buffer.expect("a receive has a buffer").0);
         Ok(())
@@ -117,9 +120,24 @@ impl Driver {
     fn ask(&mut self, blocking: bool, link: &mut Link) -> Result<Option<usize>, Stall> {
         let requests = self.open.clone();
         let query = Query { requests: &requests, how_many: HowMany::One, probe: None, blocking };
-        let index = self.call(|engine| engine.poll_query(link, query))?.index();
+        let index = self.serving(link, blocking, |engine, link| engine.poll_query(link, query))?.index();
         self.notice(index.map_or(0, |index| index as u8 + 1));
         Ok(index)
+    }
+
+    /// Makes a wait or a poll, anew after each time that one-sided messages have ended it.
+    fn serving<T>(
+        &mut self,
+        link: &mut Link,
+        blocking: bool,
+        poll: impl Fn(&mut Engine<Byte>, &mut Link) -> Result<T, Stall>,
+    ) -> Result<T, Stall> {
+        loop {
+            match self.call(|engine| engine.poll_or_serve(link, blocking, &poll))? {
+                Ok(result) => return Ok(result),
+                Err(served) => served.iter().for_each(|it| self.notice(it.payload[0] ^ it.source as u8)),
+            }
+        }
     }
 
     fn call<T>(&mut self, poll: impl FnOnce(&mut Engine<Byte>) -> Result<T, Stall>) -> Result<T, Stall> {

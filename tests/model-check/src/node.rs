@@ -14,6 +14,7 @@ use regrow_protocol::machine::{
 };
 use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::rank::Report;
+use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{
     Basis, CheckpointId, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time,
@@ -252,6 +253,11 @@ impl Node {
                 if scenario.bug == Some(Bug::IgnoreForeseen) =>
             {
                 *forecasts = 0;
+            }
+            RankEvent::Report(Report::Receipt(Receipt::Decided { outcome: Outcome::Served(_), .. }))
+                if scenario.bug == Some(Bug::ServeUnrecorded) =>
+            {
+                return;
             }
             _ => {}
         }

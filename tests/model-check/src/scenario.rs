@@ -42,6 +42,10 @@ pub enum Step {
     /// Sends a byte that depends on all that timing has decided.
     SendTo(Rank),
     SendTagged(Rank),
+    /// The same, as a one-sided message.
+    Put(Rank),
+    /// From here on, its waits and polls serve one-sided messages.
+    Expose,
     Finish,
 }
 

@@ -58,6 +58,9 @@ holds! {
     a_named_receive_gets_the_same_message_whatever_came_before_it: FORECAST_OVERTAKEN;
     a_poll_may_be_foreseen_or_lose_its_correction: FORECAST_POLLS;
     a_probe_finds_the_same_message_again: FORECAST_PROBE;
+    a_one_sided_message_is_served_in_the_same_wait_again: SERVED;
+    a_zombie_lets_out_nothing_that_it_alone_has_served: SERVED_BY_ZOMBIE;
+    an_origin_may_be_lost_with_its_target: SERVED_AND_BOTH_LOST;
     a_lane_may_be_closed_or_lose_pieces_at_any_moment: LANE;
     a_zombies_lane_brings_nothing_that_its_successor_is_not_told_of: LANE_SENDER_LOST;
     a_lost_receiver_finds_what_came_on_a_lane: LANE_RECEIVER_LOST;
@@ -106,6 +109,7 @@ caught! {
     a_verdict_on_what_has_been_sent_is_caught: FORECAST_LOST.may_halt(), OverlookSent breaks NewGroundIsNew;
     a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerDuringReplay breaks NewGroundIsNew;
     a_cycle_that_is_never_found_is_caught: FORECAST_FALSE_CYCLE, NeverPassOn breaks RecoveryIsPossible;
+    serving_without_a_receipt_is_caught: SERVED.may_halt(), ServeUnrecorded breaks StreamsAgree;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
     shipping_without_clearance_is_caught: LANE_SENDER_LOST.may_halt(), ShipUncleared breaks StreamsAgree;
     shipping_on_a_lane_before_a_forecast_is_saved_is_caught: LANE_FORECAST.may_halt(), ShipBeforeForecastIsSaved breaks NewGroundIsNew;

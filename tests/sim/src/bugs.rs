@@ -140,7 +140,11 @@ pub enum Bug {
     ForgetAsks,
     /// What a wait, a test or a probe has found is carried, and does not hold the next send.
     CarryChoices,
-    /// So is a poll that has found nothing.
+    /// A call that has served one-sided messages is recorded as having found nothing.
+    ServeUnrecorded,
+    /// Its receipt names their origins in another order.
+    ServeInOtherOrder,
+    /// A poll that has found nothing is carried.
     CarryMisses,
     /// A loss counts as repaired before a sweep has ended.
     RepairWithoutSweep,
@@ -170,6 +174,7 @@ impl Bug {
             Bug::TrustGathered | Bug::OneAnswerForAll | Bug::CarryChoices | Bug::CarryMisses => {
                 Promise::SavedFirst
             }
+            Bug::ServeUnrecorded | Bug::ServeInOtherOrder => Promise::SavedFirst,
             Bug::PassNothingOn
             | Bug::CarryNothingWithinMachine
             | Bug::CountTooFewHolders

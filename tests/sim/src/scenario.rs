@@ -137,6 +137,9 @@ pub struct Focus {
     /// Follow each print with lines on stdout that a replay prints in another order
     #[arg(long)]
     pub races: bool,
+    /// Add one-sided messages to every program, which their targets serve as they wait and poll
+    #[arg(long)]
+    pub one_sided: bool,
 }
 
 impl Scenario {
@@ -200,6 +203,9 @@ impl Scenario {
             if !scenario.workload.contains(|&op| op == Op::Linger) {
                 scenario.workload.linger(0);
             }
+        }
+        if focus.one_sided {
+            scenario.workload.add_one_sided(&mut Rng::new(seed.rotate_left(40) ^ 4));
         }
         if focus.remarks {
             scenario.workload.follow_prints_with(&[Op::Remark]);

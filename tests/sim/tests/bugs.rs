@@ -13,6 +13,7 @@ fn assert_caught(bug: Bug) {
         shares: (Bug::CountShareAsWhole..Bug::PassNothingOn).contains(&bug),
         diverging: bug.breaks() == Promise::ComparedFirst,
         races: bug == Bug::TrustJoin,
+        one_sided: [Bug::ServeUnrecorded, Bug::ServeInOtherOrder].contains(&bug),
         ..Focus::default()
     };
     let is_caught = |seed| {
@@ -108,4 +109,6 @@ caught! {
     answering_a_zombies_asks_after_a_gather_is_caught: AnswerAfterSeal,
     a_gather_that_overlooks_logger_lanes_is_caught: ForgetAsks,
     sending_before_a_choice_among_requests_is_saved_is_caught: CarryChoices,
+    serving_without_a_receipt_is_caught: ServeUnrecorded,
+    a_receipt_that_misstates_the_order_of_serving_is_caught: ServeInOtherOrder,
 }

@@ -108,6 +108,20 @@ fn every_promise_holds_whatever_is_forecast() {
 }
 
 #[test]
+fn every_promise_holds_while_ranks_serve_one_sided_messages() {
+    let focus = |seed| Focus {
+        one_sided: true,
+        forecasts: seed % 3 == 1,
+        readings: seed % 3 == 2,
+        ..Focus::default()
+    };
+    let summary = run(0..450, |seed| Scenario::draw_with(seed, focus(seed)));
+    for what in ["several origins served at once", "captures during replay", "throttles", "verdicts"] {
+        assert!(summary.tally.contains_key(what), "no seed had: {what}");
+    }
+}
+
+#[test]
 fn every_promise_holds_when_ranks_are_struck_on_their_lanes() {
     let summary = run(0..800, |seed| Scenario::draw_with(seed, Focus { lanes: true, ..Focus::default() }));
     for what in [

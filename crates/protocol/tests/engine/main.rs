@@ -4,5 +4,6 @@ mod divergence;
 mod forecasting;
 mod matching;
 mod memory;
+mod one_sided;
 mod replay;
 mod solo;

@@ -3,8 +3,8 @@
 use regrow_protocol::forecast::{Forecast, Outcomes};
 use regrow_protocol::rank::envelope::{TRAILER, trailer};
 use regrow_protocol::rank::{
-    Address, Answer, Arrival, Buffer, Engine, HowMany, Pattern, Port, Query, Recalled, Report, Request,
-    Stall, Status, Timing,
+    Address, Answer, Arrival, Buffer, Engine, HowMany, ONE_SIDED, Pattern, Port, Query, Recalled, Report,
+    Request, Stall, Status, Timing,
 };
 use regrow_protocol::receipt::{Call, Outcome, Receipt};
 use regrow_protocol::{Mark, Rank};
@@ -171,6 +171,14 @@ impl Solo {
         sources.into_iter().for_each(|source| _ = self.hear_message(source, &message));
     }
 
+    pub fn hear_one_sided(&mut self, sources: impl IntoIterator<Item = Rank>) {
+        let mut origin = Solo::plain();
+        let mut sending =
+            origin.engine.start_send(Address { to: 0, context: ONE_SIDED, tag: 0 }, &[0], false);
+        origin.engine.poll_send(&mut origin.link, &mut sending, &[0]).expect("the log has room");
+        sources.into_iter().for_each(|source| _ = self.hear_message(source, &origin.link.appended));
+    }
+
     /// The daemon's verdict that no predecessor can have had more of this stream.
     pub fn hear_no_more(&mut self, source: Rank) {
         self.hear(source, &[]);
@@ -208,6 +216,13 @@ impl Solo {
 
     pub fn wait(&mut self, request: Request) -> Result<Status, Stall> {
         self.call(|engine, link| engine.poll_wait(link, request)).map(|(status, _)| status)
+    }
+
+    /// The sources of the one-sided messages that ended the wait early. There are none if the request is complete.
+    pub fn wait_or_serve(&mut self, request: Request) -> Result<Vec<Rank>, Stall> {
+        let wait = |engine: &mut Engine<Counted>, link: &mut Link| engine.poll_wait(link, request);
+        let served = self.call(|engine, link| engine.poll_or_serve(link, true, wait))?.err();
+        Ok(served.iter().flatten().map(|message| message.source).collect())
     }
 
     /// `MPI_Recv`, of a message that is in the inbox. Returns its source.

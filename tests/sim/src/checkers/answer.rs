@@ -7,6 +7,7 @@ use super::output::without_remarks;
 use super::{Common, Fact, Verdict, ensure};
 use crate::workload::{Letter, Op, Received, Record, failure_free};
 use regrow_protocol::Rank;
+use regrow_protocol::rank::{ONE_SIDED, Pattern};
 use regrow_protocol::roster::End;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -64,9 +65,12 @@ impl Answer {
     }
 }
 
-/// Each receive, in the order of posting, must have got its source's first remaining message that fits.
+/// Each receive, in the order of posting, must have got its source's first remaining message that fits. So must
+/// each one-sided message have been, as it was served.
 fn check_mail(rank: Rank, record: &Record, mut unread: Mail) -> Verdict {
-    for &(pattern, received) in &record.receives {
+    let one_sided = Pattern { source: None, context: ONE_SIDED, tag: None };
+    let served = record.served.iter().map(|&letter| (one_sided, Received::Letter(letter)));
+    for (pattern, received) in record.receives.iter().copied().chain(served) {
         let (source, got) = match received {
             Received::Cancelled => continue,
             Received::Unseen => (pattern.source.expect("only named receives are forgotten"), None),

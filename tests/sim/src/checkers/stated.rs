@@ -122,6 +122,15 @@ impl Statements {
                 let gist = |it: &Letter| (it.peer, it.context, it.tag, it.payload.position);
                 (end, letters(source, sequence).iter().any(|sent| gist(sent) == gist(&letter)))
             }
+            Sight::Served { call, letters: ref served } => {
+                let (end, Outcome::Served(listed)) = self.decisions.get(&call)? else { return None };
+                let lasts = Vec::from_iter(
+                    served.chunk_by(|one, next| one.peer == next.peer).filter_map(<[_]>::last),
+                );
+                let is_last =
+                    |(&(source, sequence), last): (_, &&Letter)| letters(source, sequence).contains(last);
+                (*end, listed.len() == lasts.len() && listed.iter().zip(&lasts).all(is_last))
+            }
             Sight::Miss { call, choice } => (0, choice.is_none() && !self.decisions.contains_key(&call)),
         };
         is_true.then_some(end)
@@ -130,14 +139,14 @@ impl Statements {
     /// Whether a sight that is stated is a reading of a clock.
     pub fn may_carry(&self, sight: &Sight) -> bool {
         match sight {
-            Sight::Delivery { .. } | Sight::Probed { .. } => false,
+            Sight::Delivery { .. } | Sight::Probed { .. } | Sight::Served { .. } => false,
             Sight::Answer { call, .. } | Sight::Miss { call, .. } => {
                 regrow_protocol::receipt::is_glance(*call)
             }
         }
     }
 
-    /// For the tally: what a forecast had to do with a sight that is stated.
+    /// For the tally: what a forecast had to do with a sight that is stated, or else what is rare about it.
     pub fn part_of_forecast(&self, sight: &Sight) -> Option<&'static str> {
         let (kind, index, has_receipt) = match *sight {
             Sight::Delivery { receive, .. } => {
@@ -148,6 +157,12 @@ impl Statements {
             Sight::Probed { call, choice, .. } => {
                 let is_foreseen = !self.decisions.contains_key(&call);
                 return self.in_force(CHOICES, choice?).filter(|_| is_foreseen).map(|_| "foreseen probes");
+            }
+            Sight::Served { ref letters, .. } => {
+                return letters
+                    .iter()
+                    .any(|it| it.peer != letters[0].peer)
+                    .then_some("several origins served at once");
             }
             Sight::Miss { .. } => return None,
         };

@@ -63,6 +63,11 @@ pub enum Sight {
         before: u64,
         letter: Letter,
     },
+    /// The call ended early, with these one-sided messages.
+    Served {
+        call: Call,
+        letters: Vec<Letter>,
+    },
     Miss {
         call: Call,
         choice: Option<u64>,

@@ -2,6 +2,7 @@
 
 mod diary;
 mod failure_free;
+mod one_sided;
 mod phases;
 mod program;
 mod record;
@@ -76,6 +77,10 @@ pub enum Op {
     Complete {
         how_many: HowMany,
         blocking: bool,
+    },
+    /// Polls for one-sided messages, until it has served this many since the start. Most of those polls leave no receipt.
+    Serve {
+        until: usize,
     },
     /// Reads a clock. A coarse one often has nothing new to say.
     Clock {

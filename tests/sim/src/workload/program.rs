@@ -1,15 +1,17 @@
 //! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
 
+use super::one_sided::{ANSWERS, is_answered};
 use super::{Act, Entry, Letter, Op, Prediction, Received, Record, Sight, Workload, wild};
 use crate::rng::{Rng, mix};
 use regrow_protocol::forecast::{Forecast, Outcomes};
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::{
-    Address, Answer, Buffer, Engine, HowMany, Pattern, PendingSend, Port, Query, Request, Stall, Status,
+    Address, Answer, Buffer, Engine, HowMany, ONE_SIDED, OneSided, Pattern, PendingSend, Port, Query,
+    Request, Stall, Status,
 };
 use regrow_protocol::receipt::{self, GLANCE_BITS, Outcome};
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,12 +87,23 @@ pub struct Program {
     padding: usize,
     /// The thread that came first in the latest race.
     winner: u64,
+    /// The origins of served messages, to be answered before anything else.
+    unanswered: VecDeque<Rank>,
+    /// Whether the latest call has ended early, and the present step with it.
+    has_served: bool,
+    /// How many polls for one-sided messages it has made.
+    looks: u64,
+    /// The latest call that tried to cancel a receive.
+    cancel: receipt::Call,
 }
 
 impl Program {
     pub fn new(workload: &Workload, rank: Rank, carries: bool) -> Program {
         let prediction = workload.prediction;
-        let engine = Engine::new(workload.ranks(), workload.unexpected_limit).with_carrying(carries);
+        let mut engine = Engine::new(workload.ranks(), workload.unexpected_limit).with_carrying(carries);
+        if workload.ops[rank as usize].iter().any(|op| matches!(op, Op::Serve { .. })) {
+            engine.open_service(0..workload.ranks());
+        }
         Program {
             engine: engine.with_timing(prediction.timing).with_evidence(prediction.evidence),
             prediction,
@@ -109,6 +122,10 @@ impl Program {
             latest_source: 0,
             padding: 0,
             winner: 0,
+            unanswered: VecDeque::new(),
+            has_served: false,
+            looks: 0,
+            cancel: 0,
             sent_to: BTreeMap::new(),
         }
     }
@@ -124,13 +141,24 @@ impl Program {
 
     /// Makes at most one call to the engine.
     pub fn step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
+        let step = self.try_step(system);
+        if std::mem::take(&mut self.has_served) { Ok(Step::Ran) } else { step }
+    }
+
+    fn try_step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
         let is_between_calls = matches!(self.call, Call::None) && self.op() != Op::Linger;
         if is_between_calls && system.clock() % 100 < self.prediction.wild {
             let (rng, next) = (&mut Rng::new(system.clock()), self.engine.next_numbers());
             self.engine.forecast(system, wild::draw(rng, next, self.ranks));
         }
+        if let Some(&origin) = self.unanswered.front() {
+            self.send(system, Address { to: origin, context: ANSWERS, tag: 0 }, 8, false)?;
+            self.unanswered.pop_front();
+            return Ok(Step::Ran);
+        }
         if let Some(&(request, place)) = self.due.last() {
-            let (status, buffer) = self.call(|engine| engine.poll_wait(system, request))?;
+            let (status, buffer) =
+                self.wait(system, true, |engine, system| engine.poll_wait(system, request))?;
             self.due.pop();
             place.into_iter().for_each(|place| self.take(system, place, status, buffer.as_ref()));
             return Ok(Step::Ran);
@@ -163,12 +191,26 @@ impl Program {
                     self.act(system, Act::TryToCancel { receive: ORIGIN + place as u64, call });
                 }
                 self.call(|engine| engine.poll_cancel(system, request))?;
+                self.cancel = self.number;
                 self.due.extend(self.open.pop());
             }
             Op::Forget => self.engine.forget(self.open.pop().expect("a request is open").0),
             Op::Wait => self.due.extend(self.open.pop()),
             Op::Complete { .. } if self.open.is_empty() => {}
             Op::Complete { how_many, blocking } => return self.complete(system, how_many, blocking),
+            Op::Serve { until } => {
+                if self.looks % 4 == 3 {
+                    let query = Query { requests: &[], how_many: HowMany::One, probe: None, blocking: false };
+                    self.ask(system, query)?;
+                    system.note(Entry::Saw(Sight::Miss { call: self.number, choice: None }));
+                } else {
+                    self.wait(system, false, Engine::poll_nothing)?;
+                }
+                self.looks += 1;
+                if self.record.served.len() < until {
+                    return Ok(self.miss(system));
+                }
+            }
             Op::Clock { coarse } => self.read_clock(system, coarse, u64::MAX)?,
             Op::Reading => {
                 self.begin_glance();
@@ -246,6 +288,34 @@ impl Program {
         poll(&mut self.engine).inspect(|_| self.call = Call::None)
     }
 
+    /// A wait or a poll, which one-sided messages may end early.
+    fn wait<S: System, T>(
+        &mut self,
+        system: &mut S,
+        blocking: bool,
+        poll: impl FnOnce(&mut Engine<Bytes>, &mut S) -> Result<T, Stall>,
+    ) -> Result<T, Stall> {
+        self.call(|engine| engine.poll_or_serve(system, blocking, poll))?.map_err(|messages| {
+            self.serve(system, &messages);
+            Stall::Pending
+        })
+    }
+
+    fn serve(&mut self, system: &mut impl System, messages: &[OneSided]) {
+        let first = self.record.served.len();
+        for OneSided { source, payload } in messages {
+            self.unanswered.extend(is_answered(payload.len()).then_some(source));
+            let payload = Mark::START.after(payload);
+            self.record.served.push(Letter { peer: *source, context: ONE_SIDED, tag: 0, payload });
+            self.notice(mix((*source).into(), payload.digest));
+        }
+        system.note(Entry::Saw(Sight::Served {
+            call: self.number,
+            letters: self.record.served[first..].to_vec(),
+        }));
+        self.has_served = true;
+    }
+
     /// Makes the next `call` a glance.
     fn begin_glance(&mut self) {
         if let Call::None = self.call {
@@ -311,10 +381,8 @@ impl Program {
         if status.cancelled {
             *received = Received::Cancelled;
             self.notice(1);
-            // The wait is the call after the one that cancelled.
-            let call = self.number - GLANCE_BITS - 1;
             system.note(Entry::Saw(Sight::Answer {
-                call,
+                call: self.cancel,
                 choice: None,
                 outcome: Outcome::Cancelled { receive: regrow_protocol::ORIGIN + place as u64 },
                 of: 0,
@@ -329,14 +397,16 @@ impl Program {
         system.note(Entry::Saw(Sight::Delivery { receive: ORIGIN + place as u64, letter }));
         let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest);
         self.arrived = self.arrived.wrapping_add(gist);
-        self.latest_source = status.source;
+        if pattern.context != ANSWERS {
+            self.latest_source = status.source;
+        }
         self.notice(gist);
     }
 
     /// Also gives the query's number, if it was a choice.
     fn ask(&mut self, system: &mut impl System, query: Query) -> Result<(Answer, Option<u64>), Stall> {
         let [.., choice] = self.engine.next_numbers();
-        let answer = self.call(|engine| engine.poll_query(system, query))?;
+        let answer = self.wait(system, query.blocking, |engine, system| engine.poll_query(system, query))?;
         Ok((answer, Some(choice).filter(|&choice| self.engine.next_numbers()[2] > choice)))
     }
 

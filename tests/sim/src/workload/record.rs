@@ -27,6 +27,8 @@ pub struct Record {
     pub sent: Vec<Letter>,
     /// In the order of posting.
     pub receives: Vec<(Pattern, Received)>,
+    /// One-sided messages, in the order of serving.
+    pub served: Vec<Letter>,
     pub stdout: Vec<u8>,
     pub stderr: Vec<u8>,
 }

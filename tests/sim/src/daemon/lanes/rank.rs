@@ -12,7 +12,7 @@ use crate::{Bug, Moment};
 use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Passage, Piece};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Report;
-use regrow_protocol::receipt::Receipt;
+use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::{Destination, IncarnationId, Mark, Rank};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -81,6 +81,17 @@ impl RankLanes {
             (Some(Bug::CarryChoices), Report::Receipt(receipt @ Receipt::Decided { .. }))
             | (Some(Bug::CarryMisses), Report::Receipt(receipt @ Receipt::Missed { .. })) => {
                 Report::Carried(receipt)
+            }
+            (
+                Some(Bug::ServeUnrecorded),
+                Report::Receipt(Receipt::Decided { call, outcome: Outcome::Served(_) }),
+            ) => Report::Receipt(Receipt::Missed { through: call }),
+            (
+                Some(Bug::ServeInOtherOrder),
+                Report::Receipt(Receipt::Decided { call, outcome: Outcome::Served(mut listed) }),
+            ) => {
+                listed.reverse();
+                Report::Receipt(Receipt::Decided { call, outcome: Outcome::Served(listed) })
             }
             (_, report) => report,
         }
