@@ -1,14 +1,12 @@
 //! `--log-memory` holds, and nothing is dropped or deadlocked to make it hold.
 
-use regrow_tests::{Job, Program};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use regrow_tests::{Job, Program, Turn, staged_build};
 
 const MIB: u64 = 1 << 20;
 
 /// Each test of large messages writes gigabytes of checkpoints. Together they only slow each other down.
-fn have_the_disk() -> MutexGuard<'static, ()> {
-    static DISK: Mutex<()> = Mutex::new(());
-    DISK.lock().unwrap_or_else(PoisonError::into_inner)
+fn have_the_disk() -> Turn {
+    Turn::wait_for(&staged_build().join("disk.lock"))
 }
 
 /// Runs `flood`, whose senders each send 50 times the budget. The checkpoint timer is out of the

@@ -1,5 +1,10 @@
-//! Keeps the jobs that run at once to about two ranks per core. A job that needs more runs alone.
+//! How tests share the computer.
+//!
+//! `tests/run` gives each test a process, and shares out the cores itself. Under `cargo test` they are threads of one, and a
+//! [`Reservation`] keeps the jobs that run at once to about two ranks per core. A job that needs more runs alone.
 
+use std::fs::File;
+use std::path::Path;
 use std::sync::{Condvar, Mutex};
 
 /// Most tests spend their time waiting, for a timeout or in a program's pauses. On two cores they pass with far more ranks to a core.
@@ -27,5 +32,23 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         *TAKEN.lock().unwrap() -= self.0;
         RETURNED.notify_all();
+    }
+}
+
+/// One test at a time has the turn that a file stands for, whichever process it is in.
+pub struct Turn(File);
+
+impl Turn {
+    pub fn wait_for(path: &Path) -> Turn {
+        let file = File::options().create(true).append(true).open(path).unwrap();
+        file.lock().unwrap();
+        Turn(file)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        // A child that another thread has just forked would keep the lock.
+        self.0.unlock().unwrap();
     }
 }

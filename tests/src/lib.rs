@@ -37,7 +37,7 @@ mod workspace;
 
 pub use cluster::{Cluster, DiskCall, Way};
 pub use commands::{output_of, succeed};
-pub use cores::{Reservation, cores};
+pub use cores::{Reservation, Turn, cores};
 pub use job::Job;
 pub use lanes::InLane;
 pub use orders::Order;

@@ -1,13 +1,13 @@
 //! The MPI programs that tests run. They are built against MPICH, and know nothing of Regrow.
 
-use crate::cores::Reservation;
+use crate::cores::{Reservation, Turn};
 use crate::{repository, staged_build, succeed};
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Mutex, PoisonError};
+use std::sync::LazyLock;
+use std::time::SystemTime;
 
 /// An executable with its arguments.
 #[derive(Clone, Debug)]
@@ -144,22 +144,35 @@ fn build_coast(mpifort: &Path, directory: &Path) -> PathBuf {
     directory.join("coast")
 }
 
-/// Keeps what `build` makes under the staged build, where it can be run by hand after a failure.
+/// When any file that a program may be built from was last changed.
+fn last_change(path: &Path) -> Option<SystemTime> {
+    let Ok(entries) = fs::read_dir(path) else {
+        let kind = path.extension().or(path.file_name())?.to_str()?.to_lowercase();
+        let is_source = ["c", "cpp", "f", "f90", "h", "makefile", "rs"].contains(&&*kind);
+        return path.metadata().ok()?.modified().ok().filter(|_| is_source);
+    };
+    entries.flatten().filter_map(|entry| last_change(&entry.path())).max()
+}
+
+/// Keeps what `build` makes under the staged build, for other tests' processes, and to be run by hand after a failure.
 fn built_once(source: &str, build: impl FnOnce(&Path) -> PathBuf) -> PathBuf {
-    static BUILT: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+    static STAMP: LazyLock<String> = LazyLock::new(|| {
+        let sources = ["tests/programs", "tests/src/program.rs", "bench", "examples"];
+        format!("{:?}", sources.map(|it| last_change(&repository().join(it))))
+    });
 
     let path = staged_build().join("programs").join(source).with_added_extension("out");
-    let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
-    if !built.contains(&path) {
-        let directory = path.parent().unwrap();
-        fs::create_dir_all(directory).unwrap();
+    let (directory, stamp) = (path.parent().unwrap(), path.with_extension("stamp"));
+    fs::create_dir_all(directory).unwrap();
+    let _turn = Turn::wait_for(&stamp);
+    if !path.exists() || fs::read_to_string(&stamp).unwrap() != *STAMP {
         let scratch = tempfile::tempdir_in(directory).unwrap();
         let fresh = build(scratch.path());
         // Another run of the tests may be about to restore a rank from the file that is there.
         if fs::read(&fresh).ok() != fs::read(&path).ok() {
             fs::rename(fresh, &path).unwrap();
         }
-        built.insert(path.clone());
+        fs::write(stamp, &*STAMP).unwrap();
     }
     path
 }

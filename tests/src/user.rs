@@ -9,7 +9,6 @@ use std::os::unix::fs::{MetadataExt, chown, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::OnceLock;
 use tempfile::TempDir;
 
 const NOBODY: u32 = 65534;
@@ -42,15 +41,12 @@ impl User {
 
     /// Gives the user the environment of `scripts/install-python-packages`, and returns its directory.
     pub fn install_python(&self) -> PathBuf {
-        static INSTALLED: OnceLock<PathBuf> = OnceLock::new();
-        self.copy(INSTALLED.get_or_init(|| {
-            let environment = staged_build().join("python");
-            // Downloads take as long as the network does, so this has no time limit.
-            let mut install = Command::new(repository().join("scripts/install-python-packages"));
-            let output = install.arg(&environment).output().unwrap();
-            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-            environment
-        }))
+        let environment = staged_build().join("python");
+        // Downloads take as long as the network does, so this has no time limit.
+        let mut install = Command::new(repository().join("scripts/install-python-packages"));
+        let output = install.arg(&environment).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        self.copy(&environment)
     }
 
     /// `regrow run OPTIONS -- PROGRAM`, in a fresh directory that has a copy of each of `inputs`.
