@@ -5,7 +5,8 @@
 # make demo                 run the coastal model, kill a machine, and check the answer
 # make options              generate docs/options.md from the command
 # make check                the quick part of the tests
-# make test                 formatting, lints and every test
+# make test                 formatting, lints and the tests, as CI runs them
+# make test-long            the cases that take too long for that; run them before a release
 # make dependencies         check the crates' licences, sources and duplicates, with cargo-deny
 # make advisories           check them against RustSec's database, which is fetched from GitHub
 
@@ -17,7 +18,7 @@ export CARGO CARGO_TARGET_DIR
 
 RELEASE := $(CARGO_TARGET_DIR)/release
 
-.PHONY: all dev release install dist options packages demo check test dependencies advisories cargo-deny clean
+.PHONY: all dev release install dist options packages demo check test test-long dependencies advisories cargo-deny clean
 .NOTPARALLEL:
 
 all: release
@@ -48,11 +49,14 @@ demo:
 	@$(MAKE) --no-print-directory all
 	@scripts/demo "$(BUILD)"
 
-check: packages all
-	@scripts/test "$(BUILD)" --quick
+check: packages
+	@tests/run "$(BUILD)" --quick
 
-test: packages all
-	@scripts/test "$(BUILD)"
+test: packages
+	@tests/run "$(BUILD)"
+
+test-long: packages
+	@tests/run "$(BUILD)" --long
 
 dependencies: cargo-deny
 	$(CARGO) deny check bans licenses sources

@@ -1,5 +1,5 @@
 //! Runs both ends of a link under loom, which tries every schedule and every reordering that the
-//! memory model allows. `scripts/test` runs these with `RUSTFLAGS="--cfg loom"`.
+//! memory model allows. `make test` runs these with `RUSTFLAGS="--cfg loom"`.
 
 mod lanes;
 
