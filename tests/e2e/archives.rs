@@ -323,7 +323,7 @@ fn a_launcher_that_ends_keeps_the_records_of_a_resume_that_has_yet_to_begin() {
     // Records that outlive every archive of this test.
     fs::create_dir_all(job.path("job/undo/1000000")).unwrap();
     let lock = File::create(job.path("job/resume.lock")).unwrap();
-    lock.lock().unwrap();
+    rustix::fs::fcntl_lock(&lock, rustix::fs::FlockOperation::LockExclusive).unwrap();
     job.tell("stop").comes_within(60, |job| job.has_ended());
     assert!(job.has_ended() || job.path("job/farewells").exists(), "the job has not finished");
     let oldest = fs::read_to_string(job.path("job/undo/oldest")).unwrap_or_default();

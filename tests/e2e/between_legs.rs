@@ -1,7 +1,9 @@
 //! What a resume does if the job directory, the files or the computer have changed since the last leg.
 
+mod locks;
 mod moves;
 mod random;
+mod stamps;
 mod unexplained;
 
 use crate::copied_jobs::shell;
@@ -37,7 +39,7 @@ fn an_old_job_directory_is_refused_though_the_files_that_have_gone_on_were_not_o
 }
 
 #[test]
-#[should_panic(expected = "notes has changed since a resume of which it knows nothing")]
+#[should_panic(expected = "notes has changed, and the job has run further")]
 fn known_issue_a_backup_that_is_restored_in_place_resumes_though_a_file_beside_it_has_been_edited() {
     let mut job = after_errand(ONE, "echo 0 >series; touch notes");
     job.stop_with_archive();

@@ -69,7 +69,7 @@ impl JobDir {
         files::private_directory(&path.join(legs::LEGS)).map_err(Error::io("write in", &path))?;
         let key = furnish(&path, &description)?;
         // A resume that is refused must not change the directory's times, which show whether it has been moved.
-        files::publish(&path, legs::LOCK, b"").map_err(Error::io("write in", &path))?;
+        files::publish(&path, legs::LOCK, crate::lock::RELEASED).map_err(Error::io("write in", &path))?;
         Ok(JobDir::new(path, 0, description, key))
     }
 

@@ -1,9 +1,7 @@
 //! Writing files that several machines share, with only what NFS also keeps atomic:
 //! exclusive creation, and renaming.
 
-use rustix::io::Errno;
-use std::fs::{self, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::Path;
 
 /// Makes a directory that only its owner can enter, unless it exists. Its parent must exist,
@@ -27,22 +25,6 @@ pub fn publish(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
 
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     Ok(regrow_undo::directory::sync(directory)?)
-}
-
-/// Locks `file` for as long as it is open, and returns `false` if another has the lock. Where there are no locks, all get it:
-/// Lustre can be mounted without them, and NFS 3 has none while its lock service is down.
-pub fn try_lock(file: &fs::File) -> io::Result<bool> {
-    match file.try_lock() {
-        Ok(()) => Ok(true),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error))
-            if error.kind() == ErrorKind::Unsupported
-                || Errno::from_io_error(&error) == Some(Errno::NOLCK) =>
-        {
-            Ok(true)
-        }
-        Err(TryLockError::Error(error)) => Err(error),
-    }
 }
 
 /// The names that have been published in `directory`, which need not exist.

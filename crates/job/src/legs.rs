@@ -3,13 +3,14 @@
 //! Each leg has a directory and a key of its own. So a daemon of an earlier leg that wakes up cannot
 //! talk to the new one, or write where it reads. The latest leg is the job.
 
+use crate::LockName;
 use crate::{ArchiveName, Description, Error, JobDir, files};
 use regrow_control::Past;
-use regrow_nfs::OpenFresh;
+use regrow_undo::Undo;
 use rustix::fs::{Mode, OFlags, RawDir};
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::path::{Path, PathBuf};
@@ -150,13 +151,18 @@ impl JobDir {
         path(self.path(), leg)
     }
 
-    /// Keeps other resumes out for as long as the file is open. `None` if one is at work.
-    pub fn lock_for_resuming(&self) -> Result<Option<File>, Error> {
-        let failed = || Error::io("write in", self.path());
-        let lock =
-            File::options().create(true).append(true).open_fresh(self.path().join(LOCK)).map_err(failed())?;
-        // Without locks, only one of two resumes can still begin the next leg.
-        Ok(files::try_lock(&lock).map_err(failed())?.then_some(lock))
+    /// Keeps other resumes out. Its later files are apart, since a refused resume must not change the job directory's times.
+    pub fn resume_lock(&self) -> LockName {
+        LockName::new(self.path().join(LOCK), self.path().join(LEGS))
+    }
+
+    /// What takes the job's changes to its files back, and knows where it works.
+    pub fn undo(&self) -> Undo {
+        let Description { programs, environment, .. } = self.description();
+        programs.iter().fold(Undo::in_job(self.path()), |undo, program| {
+            let temporary = program.variables.get("TMPDIR").or(environment.get("TMPDIR"));
+            undo.working_in(&program.cwd, temporary.map(Path::new).filter(|it| it.is_absolute()))
+        })
     }
 
     /// Call with the lock.

@@ -18,7 +18,7 @@
 //!   left-output/       output that no console had collected when its rank exited
 //!   crash/             the core file of a rank whose crash has ended the job
 //!   output.journal     output that a console has collected, with a second copy in `.spare`
-//!   console.lock       held by the console that collects; on NFS there may be later ones, numbered
+//!   console.lock       held by the console that collects; there may be later ones, numbered
 //!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs
 //!   legs/N/unseen      no console has collected since that resume
 //!   legs/N/unready     that resume has not yet put the program's files back
@@ -31,7 +31,8 @@
 //!   reads/             what ranks have read of large files since their checkpoints
 //!   tallies/           the names of the records that undo/ must have
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives
-//!   resume.lock        held by the `regrow resume` that is at work
+//!   resume.lock        held by the `regrow resume` that is at work; later ones are in legs/
+//!   stamps/            the stamps that the job has left on its working directory
 //! ```
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "a test has one client"))]
@@ -53,6 +54,7 @@ mod input;
 mod lateness;
 mod left_output;
 mod legs;
+mod lock;
 mod ownership;
 mod paths;
 pub mod room;
@@ -73,11 +75,11 @@ pub use description::{
 pub use directory::{JobDir, Launcher};
 pub use error::Error;
 pub use exit_record::{ExitRecord, is_finish};
-pub use files::try_lock;
 pub use input::{InputCheck, RENEW_EVERY, StoredInput};
 pub use lateness::Lateness;
 pub use left_output::LeftOutput;
 pub use legs::{Draft, LegProbe, Resumed};
+pub use lock::{Lock, LockName};
 pub use ownership::{check_job_directory, claim_store};
 pub use paths::lasting;
 pub use route::{Arrival, Route};

@@ -32,8 +32,7 @@ fn extended(path: &Path) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
     };
     let (names, mut all) = (read(&|bytes| fs::listxattr(path, bytes))?.unwrap_or_default(), BTreeMap::new());
     for name in names.split(|&byte| byte == 0) {
-        let is_users =
-            name.starts_with(b"user.") && !name.starts_with(crate::copies::outdated::STAMP.as_bytes());
+        let is_users = name.starts_with(b"user.") && !name.starts_with(crate::stamps::ATTRIBUTE.as_bytes());
         if is_users || name.starts_with(b"system.posix_acl") || name == b"system.nfs4_acl" {
             all.extend(read(&|bytes| fs::getxattr(path, name, bytes))?.map(|value| (name.to_vec(), value)));
         }

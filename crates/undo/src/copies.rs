@@ -5,7 +5,7 @@
 //! the ranks which file is whose.
 
 pub mod moved;
-pub(crate) mod outdated;
+mod outdated;
 mod restored;
 
 use crate::identity::FileId;

@@ -76,6 +76,11 @@ pub enum Error {
          program, and resume again."
     )]
     Growing(PathBuf),
+    #[error(
+        "cannot leave a stamp in {cwd}, nor in the directory that has the job directory in it: {cause}. Without one, an old \
+         copy of the job directory could pass for current. Make one of them writable, and try again."
+    )]
+    Unstamped { cwd: PathBuf, cause: io::Error },
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

@@ -258,13 +258,12 @@ impl Undo {
             let needed = it.needed.unwrap_or(Needed { input: None, is_mapped: false });
             (it, self.job.join(as_path(&it.path)), needed, is_copy)
         });
+        let changed = past.as_ref().map(|it| it.changed_files()).unwrap_or_default();
         let missing = all.find(|&(file, ref path, needed, is_copy)| {
             // What the job has changed since will be put back.
             let is_put_back = past.as_ref().is_some_and(|past| {
-                record::ancestors(&file.path)
-                    .chain([&file.path[..]])
-                    .any(|path| past.names.contains_key(path))
-                    || needed.is_mapped && past.files.keys().any(|id| id.file == file.id)
+                record::ancestors(&file.path).chain([&file.path[..]]).any(|path| past.has_changed_name(path))
+                    || needed.is_mapped && changed.contains(&file.id)
             });
             seen.insert((file.id, needed.is_mapped))
                 && !is_put_back

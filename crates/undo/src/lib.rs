@@ -13,7 +13,7 @@
 //! | `outage` | tells the errors of a file server that may pass, and waits them out |
 //! | `own_disks` | lists the changes on disks that only one computer has, which no record can take back |
 //! | `inputs` | knows the files that the job only reads by their contents |
-//! | `locks` | tries the locks that ranks held at an archive |
+//! | `locks` | tries the locks that ranks held at an archive, and takes Regrow's own |
 //! | `unsynced` | lists what must be synced on own disks before an archive or the job's end |
 //! | `fence` | puts a copy in the place of a file on NFS that a lost machine could still change, as the job ends |
 //! | `search` | looks for files that have been moved |
@@ -23,6 +23,7 @@
 //! | `rollback` | takes the changes back, before a job is resumed |
 //! | `common_logs` | lists the files that launchers print to |
 //! | `copies` | decides whether a copy of the job can be resumed, and which of its files is which |
+//! | `stamps` | leaves word outside the job directory of how far the job has got |
 //! | `times` | notes the times of change that a roll-back cannot set |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
 
@@ -46,6 +47,7 @@ mod recording;
 mod rollback;
 pub mod search;
 mod stale;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod times;
@@ -85,6 +87,7 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/copies    in a copy, which file stands for each that was open
 /// JOB/undo/copied-at the latest cut at which the program's files were taken for copies
 /// JOB/tallies/7      the names once more, so that an `undo` which is empty or out of date shows
+/// JOB/stamps/        the stamps that the job has left outside
 /// JOB/set-aside/     what was in the way
 /// ```
 pub struct Undo {
@@ -150,7 +153,7 @@ impl Undo {
 
     /// Frees the records that only archives before `cut` would need.
     pub fn forget_before(&self, cut: u64) -> Result<(), Error> {
-        let needless = Vec::from_iter(self.undo_logs()?.into_iter().filter(|it| it.is_before(cut)));
+        let needless = Vec::from_iter(self.undo_logs()?.into_iter().filter(|it| it.cut < cut));
         if !needless.is_empty() && self.bound(OLDEST)?.is_none_or(|oldest| oldest < cut) {
             self.set_bound(OLDEST, cut)?;
         }
@@ -237,7 +240,8 @@ pub fn was_remade(directory: &[u8], then: FileId) -> rustix::io::Result<bool> {
     Ok(recording::found(directory::open_unnoticed(&mark))?.is_some())
 }
 
-fn boot_id() -> rustix::io::Result<Vec<u8>> {
+/// Tells this computer from others, and from itself before a reboot.
+pub fn boot_id() -> rustix::io::Result<Vec<u8>> {
     undo_log::read_at(directory::open_unnoticed("/proc/sys/kernel/random/boot_id".as_ref())?, 0, 36)
 }
 

@@ -7,6 +7,7 @@ use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, fcntl_getlk};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,4 +55,26 @@ impl Undo {
             .find(|(file, path)| file.locks.iter().any(|lock| lock.is_refused(path)) && !is_on_nfs_3(path))
             .map(|it| it.1)
     }
+}
+
+/// Takes or gives up a lock on the whole file, which lasts as long as this description. False if another has one.
+/// Unlike that of `flock`, it reaches other computers on GPFS.
+pub fn set_lock(file: BorrowedFd, is_wanted: bool) -> Result<bool, Errno> {
+    match control(file, libc::F_OFD_SETLK, if is_wanted { libc::F_WRLCK } else { libc::F_UNLCK }) {
+        Err(Errno::WOULDBLOCK | Errno::ACCESS) => Ok(false),
+        set => set.map(|_| true),
+    }
+}
+
+/// Whether another description has such a lock.
+pub fn is_locked(file: BorrowedFd) -> Result<bool, Errno> {
+    Ok(control(file, libc::F_OFD_GETLK, libc::F_WRLCK)? != libc::F_UNLCK)
+}
+
+/// Gives the kind of lock that the kernel leaves in the request.
+fn control(file: BorrowedFd, command: i32, kind: i32) -> Result<i32, Errno> {
+    let mut lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    let arguments = [file.as_raw_fd() as u64, command as u64, &raw mut lock as u64, 0, 0];
+    // SAFETY: these commands read and write one `flock`.
+    unsafe { crate::system_call(libc::SYS_fcntl, arguments) }.map(|()| lock.l_type.into())
 }

@@ -114,7 +114,9 @@ pub struct Times {
 
 pub fn digest_of_names(directory: &[u8]) -> rustix::io::Result<Option<Key>> {
     let names = crate::recording::found(crate::directory::list(crate::as_path(directory)))?;
-    Ok(names.map(|names| names.iter().fold(0, |all, name| all ^ digest(name))))
+    Ok(names.map(|names| {
+        names.iter().filter(|it| !crate::stamps::is_hidden(it)).fold(0, |all, name| all ^ digest(name))
+    }))
 }
 
 /// A digest of what a record is about, and the name of its file. There is one record at most about each thing.

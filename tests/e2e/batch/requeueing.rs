@@ -1,6 +1,6 @@
 //! The ways in which an allocation ends before its job does, which then goes on from an archive.
 
-use super::{MODEL, example, finish, machines_of_ranks};
+use super::{MODEL, example, example_in, finish, machines_of_ranks};
 use regrow_tests::{Job, Program, Slurm, Status};
 use rustix::process::Signal;
 
@@ -116,6 +116,44 @@ fn scancel_is_no_failure_and_the_job_goes_on_when_it_is_submitted_again() {
     wait_for_resumption(&mut job);
     let stderr = finish(&slurm, job).stderr;
     assert!(stderr.contains("in 2 legs") && !stderr.contains("did not recover"), "{stderr}");
+}
+
+/// Afterwards the model has added to its history since the archive, and a backup has read that.
+fn run_past_an_archive(slurm: &Slurm, job: &mut Job) {
+    slurm.shell(job, "regrow archive job");
+    job.wait_for_growth("job-history/gauge.nc").wait_for_growth("job-history/gauge.nc");
+    slurm.shell(job, "cp -al job-history linked && rm -r linked");
+}
+
+fn finish_from_that_archive(slurm: &Slurm, mut job: Job) {
+    slurm.wait_for_requeue(&mut job);
+    job.wait_for_warning("put back as at the archive");
+    finish_after_one_requeue(slurm, job);
+}
+
+#[test]
+fn a_job_that_is_preempted_goes_on_unattended_with_its_log_appended_to() {
+    let slurm = Slurm::start_with(6, &["PreemptType=preempt/partition_prio", "PreemptMode=REQUEUE"]);
+    let (slurm, mut job) = example_in(slurm, "");
+    run_past_an_archive(&slurm, &mut job);
+    slurm.shell(&job, "scontrol create PartitionName=urgent Nodes=ALL PriorityTier=10");
+    slurm.shell(
+        &job,
+        "sbatch --partition=urgent --nodes=6 --exclusive --job-name=urgent --output=/dev/null --wrap true",
+    );
+    job.wait_for_warning("DUE TO PREEMPTION");
+    finish_from_that_archive(&slurm, job);
+}
+
+#[test]
+fn a_job_goes_on_unattended_after_a_power_cut_with_its_log_begun_anew() {
+    let (slurm, mut job) = example(6, "sed -i s/open-mode=append/open-mode=truncate/ coast.sbatch;");
+    run_past_an_archive(&slurm, &mut job);
+    let nodes = ["n1", "n2", "n3", "n4", "n5", "n6"];
+    nodes.iter().for_each(|node| slurm.freeze(node));
+    nodes.iter().for_each(|node| slurm.kill(node));
+    nodes.iter().for_each(|node| slurm.reboot(node));
+    finish_from_that_archive(&slurm, job);
 }
 
 /// The script goes on only if this check passes.

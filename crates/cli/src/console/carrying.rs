@@ -10,7 +10,6 @@
 //! is not cut again for the same archive.
 
 use super::journal::{self, Item, Reader, Writer};
-use super::lock::Lock;
 use super::streams::{Entry, StreamId, Streams};
 use regrow_job::{ArchiveName, JobDir, Label};
 use regrow_protocol::Destination;
@@ -74,7 +73,7 @@ pub fn carry_over(
 /// For a job that has ended. Otherwise this leg and the next might both print its last output.
 pub fn await_collector(job: &JobDir) {
     let deadline = Instant::now() + COLLECTOR_PATIENCE;
-    while Lock::is_held_in(job.leg_path()) && Instant::now() < deadline {
+    while regrow_job::LockName::of_console(job.leg_path()).is_held() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -75,6 +75,11 @@ impl Console {
         if decided.is_some() && !self.job.is_replaced() && matches!(self.job.is_superseded(), Ok(false)) {
             let _ = std::fs::remove_dir_all(self.job.path().join(regrow_undo::READS));
         }
+        // The archive of a stop has its stamp. And a console that has come after the end may be that of a copy.
+        let has_watched = self.verdict.since_quorum(self.now).is_some();
+        if has_watched && !is_stopped && self.job.was_archived() && !self.job.is_replaced() {
+            let _ = self.job.undo().renew_stamp(self.job.description().id);
+        }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
             let is_about_to_be = self.job.was_archived() && super::resume_lock::is_anothers(&self.job);

@@ -11,8 +11,8 @@
 //!
 //! There are two copies, since the daemons free what the journal has. A reader takes from the second what the first lacks.
 
-use super::lock::Lock;
 use super::streams::{Entry, StreamId};
+use regrow_job::{Lock, LockName};
 use regrow_nfs::OpenFresh;
 use regrow_protocol::{Mark, ORIGIN};
 use serde::{Deserialize, Serialize};
@@ -219,7 +219,7 @@ pub struct Writer {
 impl Writer {
     /// `None` while another console is the writer. Otherwise `recall` is shown every entry so far.
     pub fn open(job: &Path, id: u64, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
-        let Some(lock) = Lock::take(job)? else { return Ok(None) };
+        let Some(lock) = LockName::of_console(job).take()? else { return Ok(None) };
         let open = |name| OpenOptions::new().create(true).append(true).mode(0o600).open_fresh(job.join(name));
         let mut files = Vec::new();
         for name in COPIES {
@@ -392,7 +392,7 @@ mod tests {
     fn what_two_writers_have_both_appended_is_read_once() {
         let job = tempfile::tempdir().unwrap();
         let mut first = Writer::open(job.path(), ID, |_, _| {}).unwrap().unwrap();
-        std::fs::remove_file(job.path().join(crate::console::lock::NAME)).unwrap();
+        std::fs::remove_file(job.path().join("console.lock")).unwrap();
         write(job.path(), &[Entry::Bytes(b"one")]);
         first.append(STREAM, Entry::Bytes(b"onetwo")).and_then(|()| first.sync()).unwrap();
         let mut reader = Reader::new(job.path(), ID);

@@ -19,7 +19,6 @@ mod event_writer;
 mod hook;
 mod journal;
 mod lines;
-mod lock;
 mod printer;
 mod rehearsal;
 pub mod resume_lock;

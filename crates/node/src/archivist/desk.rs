@@ -207,8 +207,10 @@ impl Desk {
         let (number, path) = (index.archived.number, self.job.path().display());
         let publish = |_| {
             self.job.require_own()?;
-            let undo = Undo::in_job(self.job.path());
+            let undo = self.job.undo();
             undo.begin().and_then(|()| undo.note_published(number))?;
+            // An archive without a stamp is better than none, and the resume insists on one.
+            let _ = undo.renew_stamp(self.job.description().id);
             self.job.own_archive(number).publish(index.clone())
         };
         match wait_out(|cause| may_pass(cause) && number > self.discarded.load(Ordering::Relaxed), publish) {

@@ -1,38 +1,15 @@
 //! A job directory may be older than the job's files: a snapshot has put it back, or its copy has run while it was away.
-//! Nothing within it can show that. So each resume *stamps* the directories in which the job works, and lists the stamp.
-//!
-//! ```text
-//! user.regrow.7     an extended attribute, with a `Stamp`. Jobs share a few names, so that those do not pile up
-//! JOB/undo/stamps   all that this job directory knows of
-//! ```
+//! Nothing within it can show that, but a [stamp](crate::stamps) that it does not know can.
 
 use super::restored::digest_if_small;
 use crate::copies::{AtCut, OpenFile};
-use crate::frames::{frame, frames};
-use crate::recording::found;
 use crate::rollback::past::identify;
 use crate::search::MOST_ENTRIES;
-use crate::{Changed, Error, Undo, as_path, directory, undo_log};
-use rustix::fs::{self, AtFlags, CWD, XattrFlags};
-use serde::{Deserialize, Serialize};
+use crate::{Error, Undo, as_path, stamps};
 use std::collections::{BTreeSet, VecDeque};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
-
-pub(crate) const STAMP: &str = "user.regrow.";
-const NAMES: u64 = 16;
-const STAMPS: &str = "stamps";
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Stamp {
-    job: u64,
-    time: SystemTime,
-}
-
-fn name(job: u64) -> String {
-    format!("{STAMP}{}", job % NAMES)
-}
+use std::time::{Duration, SystemTime};
 
 impl Undo {
     fn directories_of(&self, files: &[OpenFile]) -> BTreeSet<PathBuf> {
@@ -40,40 +17,22 @@ impl Undo {
             None => Some(as_path(&file.path)),
             Some(_) => as_path(&file.path).parent().filter(|_| file.is_output()),
         });
-        let first = self.places.iter().filter(|(_, is_cwd)| *is_cwd).map(|(path, _)| path.as_path());
-        used.chain(first).filter(|it| it.is_absolute()).map(Into::into).collect()
+        used.map(PathBuf::from).chain(self.working_directories()).filter(|it| it.is_absolute()).collect()
     }
 
-    fn stamps(&self) -> Result<Vec<u8>, Error> {
-        let path = self.directory.join(STAMPS);
-        let read = |file| undo_log::read_at(&file, 0, fs::fstat(&file)?.st_size as u64);
-        Ok(found(directory::open_unnoticed(&path).and_then(read))
-            .map_err(Error::io("read", path))?
-            .unwrap_or_default())
-    }
-
-    /// Call once the files are back. `job` is its id. A directory that takes no stamp goes without.
+    /// Call once the files are back. `job` is its id.
     pub fn stamp(&self, job: u64, files: &[OpenFile]) -> Result<(), Error> {
-        let stamp = frame(&Stamp { job, time: SystemTime::now() });
-        self.replace(STAMPS, &[&self.stamps()?, &stamp[..]].concat())?;
-        let directories = self.directories_of(files);
-        let stamped = directories.iter().filter_map(|path| {
-            let before = fs::statx(CWD, path, AtFlags::STATX_FORCE_SYNC, Changed::FIELDS).ok()?;
-            fs::setxattr(path, name(job), &stamp, XattrFlags::empty()).ok()?;
-            Some((path.as_path(), Changed::of(&before)))
-        });
-        self.note_times(stamped).map_err(Error::io("write in", &self.directory))
+        self.stamp_anew(job, &self.directories_of(files))
     }
 
-    /// Refuses if a leg that this job directory does not know has changed the files. Archive `cut` is of that `time`.
+    /// Refuses if the job has changed the files at a time of which this job directory knows nothing. The archive is of that `time`.
     pub fn check_stamps(&self, job: u64, time: SystemTime, files: &[OpenFile]) -> Result<(), Error> {
-        let (known, directories) = (frames::<Stamp>(&mut self.stamps()?), self.directories_of(files));
-        let unknown = directories.iter().filter_map(|path| {
-            let mut value = [0; 64];
-            let len = fs::getxattr(path, name(job), &mut value).ok()?;
-            frames::<Stamp>(&mut value[..len]).pop().filter(|it| it.job == job && !known.contains(it))
-        });
-        let Some(began) = unknown.map(|it| it.time).min() else { return Ok(()) };
+        let directories = self.directories_of(files);
+        if !self.has_unknown_stamps(job, &directories)? {
+            return Ok(());
+        }
+        let known = self.known_stamps()?.last().map(|&it| SystemTime::UNIX_EPOCH + Duration::from_nanos(it));
+        let began = known.unwrap_or(time);
         // That leg may have worked on copies, or the files may have been restored since. New ones may be anybody's.
         let is_later =
             |path: &Path| regrow_nfs::metadata(path).and_then(|it| it.modified()).is_ok_and(|it| it > began);
@@ -95,7 +54,7 @@ impl Undo {
                 && identify(path.as_os_str().as_bytes())?.is_some_and(|(_, id)| !logs.contains(&id))
             {
                 findings.insert(format!(
-                    "{} has changed since a resume of which it knows nothing",
+                    "{} has changed, and the job has run further than it knows",
                     path.display()
                 ));
             }
@@ -111,6 +70,7 @@ impl Undo {
             for entry in regrow_nfs::read_dir(&directory).into_iter().flatten().flatten() {
                 seen += 1;
                 match (entry.file_type(), entry.path()) {
+                    _ if stamps::is_hidden(entry.file_name().as_bytes()) => {}
                     (Ok(kind), path) if kind.is_file() => files.push(path),
                     (Ok(kind), path) if kind.is_dir() && !tops.contains(&path) && !is_job(&path) => {
                         left.push_back(path);
@@ -136,7 +96,7 @@ impl Undo {
             }
         }
         if let Some(past) = if changed.is_empty() { None } else { self.past_at(cut)? } {
-            let recorded = BTreeSet::from_iter(past.files.keys().map(|it| it.file));
+            let recorded = past.changed_files();
             changed.retain(|(id, _)| !recorded.contains(id));
         }
         let finding =

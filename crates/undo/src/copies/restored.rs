@@ -151,6 +151,9 @@ fn tree(top: &Path, most: usize) -> Option<BTreeMap<OsString, Entry>> {
     while let Some(directory) = left.pop() {
         for found in regrow_nfs::read_dir(top.join(&directory)).ok()? {
             let found = found.ok().filter(|_| all.len() < most)?;
+            if crate::stamps::is_hidden(found.file_name().as_encoded_bytes()) {
+                continue;
+            }
             let name = directory.join(found.file_name());
             let entry = match regrow_nfs::symlink_metadata(found.path()).ok()? {
                 it if it.is_file() => Entry::File(it.len()),

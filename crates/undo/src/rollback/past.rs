@@ -62,6 +62,9 @@ pub struct Past {
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
     pub shares: Shares,
+    /// What earlier roll-backs to this cut have put back.
+    names_put_back: BTreeSet<Vec<u8>>,
+    files_put_back: BTreeSet<FileId>,
     /// Whether it has left anything on a machine's own disk, in a job of several.
     pub has_strays: bool,
     /// See [`Undo::alive_at`].
@@ -116,8 +119,9 @@ impl File {
 
 impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
-        let later = undo.undo_logs()?.into_iter().filter(|it| it.cut > cut);
-        let undo_logs = [undo.undo_log(cut)].into_iter().chain(later).collect();
+        let all = undo.undo_logs()?;
+        let undo_logs =
+            [undo.undo_log(cut)].into_iter().chain(all.iter().filter(|it| it.cut > cut).cloned()).collect();
         let (names, files, entered, modified, mounts, remote, unseen, shares) = Default::default();
         let mut past = Past {
             undo_logs,
@@ -129,10 +133,13 @@ impl Past {
             remote,
             unseen,
             shares,
+            names_put_back: BTreeSet::new(),
+            files_put_back: BTreeSet::new(),
             has_strays: false,
             alive: undo.alive,
         };
         past.shares.is_interrupted = undo.bound(crate::NEWEST)?.is_some();
+        all.iter().filter(|it| it.cut == cut && it.is_before(cut)).try_for_each(|it| past.add_retired(it))?;
         (0..past.undo_logs.len()).try_for_each(|undo_log| past.add(undo_log))?;
         for (path, name) in &past.names {
             let Was::File(id) = name.was else { continue };
@@ -177,6 +184,28 @@ impl Past {
         past.files = files;
         past.set_logs_apart(&undo.common_logs()?);
         Ok(past)
+    }
+
+    /// This cut can do without a record of those.
+    fn add_retired(&mut self, undo_log: &UndoLog) -> Result<(), Error> {
+        for stored in undo_log.keys()?.into_iter().filter_map(|key| undo_log.open(key).ok()?) {
+            match stored.record {
+                Record::Name(path, _) => _ = self.names_put_back.insert(path),
+                Record::File(original) => _ = self.files_put_back.insert(original.id.file),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the job has changed this name since the cut, in any leg.
+    pub fn has_changed_name(&self, path: &[u8]) -> bool {
+        self.names.contains_key(path) || self.names_put_back.contains(path)
+    }
+
+    /// The same for files.
+    pub fn changed_files(&self) -> BTreeSet<FileId> {
+        self.files.keys().map(|it| it.file).chain(self.files_put_back.iter().copied()).collect()
     }
 
     fn add(&mut self, index: usize) -> Result<(), Error> {

@@ -119,6 +119,15 @@ fn an_edit_that_follows_one_resume_outlasts_the_next() {
 }
 
 #[test]
+fn what_one_roll_back_has_put_back_still_counts_as_changed_by_the_job() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("a", 4)]);
+    world.roll_back(1).unwrap();
+    world.undo().forget_before(1).unwrap();
+    assert_eq!(world.undo().past_at(1).unwrap().unwrap().changed_files().len(), 1);
+}
+
+#[test]
 fn an_edit_that_follows_a_killed_roll_back_is_refused_unless_that_was_writing_the_file() {
     let mut refusals = 0;
     for steps in 0.. {

@@ -8,7 +8,7 @@ use regrow_job::{Description, JobDir};
 use regrow_undo::copies::{OpenFile, Since};
 use regrow_undo::{OnDoubt, Undo};
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// Files that have passed their check.
@@ -32,12 +32,9 @@ impl Files {
         since: Since,
         on_doubt: OnDoubt,
     ) -> Result<Files> {
-        let Description { programs, environment, home, id, .. } = job.description();
+        let Description { programs, home, id, .. } = job.description();
         let are_remote = |hosts: &[Founder]| hosts.iter().any(|host| !address::is_local(host.address.ip()));
-        let undo = programs.iter().fold(Undo::in_job(job.path()), |undo, program| {
-            let temporary = program.variables.get("TMPDIR").or(environment.get("TMPDIR"));
-            undo.working_in(&program.cwd, temporary.map(Path::new).filter(|it| it.is_absolute()))
-        });
+        let undo = job.undo();
         let cut = choice.archive.name.number;
         let is_copy = undo.is_copy().map_err(|cause| {
             refusal!(

@@ -29,7 +29,6 @@ use regrow_protocol::roster::Roster;
 use regrow_undo::OnDoubt;
 use regrow_undo::copies::Since;
 use std::collections::HashSet;
-use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
@@ -60,8 +59,10 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     }
     build::become_regrow_of_aloud(&options.job)?;
     let path = options.job.display();
-    let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
-    let lock = lock.ok_or_else(|| {
+    let lock = JobDir::open(&options.job)?.resume_lock().take_unless_alive();
+    let lock =
+        lock.map_err(|cause| refusal!("cannot write in {path}: {cause}. Repair that, and resume again."))?;
+    let _held = lock.map(console::resume_lock::hold).ok_or_else(|| {
         refusal!("another `regrow resume` is starting the job. Watch it with: regrow attach {path}")
     })?;
     // Another may have begun a leg before the lock was had.
@@ -100,7 +101,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         return Ok(0);
     }
     let _receiver = input::substitute(&job)?;
-    unlock_once_running(lock, job.clone());
+    unlock_once_running(job.clone());
     describe::warn_of_layout(job.description());
     launch(&job, &options.on, options.tag_output, Manner::Regrow, &Signals::catch()?)
 }
@@ -395,12 +396,11 @@ fn clear_up(last: &JobDir, job: &JobDir) {
 }
 
 /// From then on the daemons keep other resumes out. The lock would do so even if this machine fell silent.
-fn unlock_once_running(lock: File, job: JobDir) {
-    console::resume_lock::hold(Some(lock));
+fn unlock_once_running(job: JobDir) {
     thread::spawn(move || {
         while !Survey::take(&job).is_ok_and(|survey| !survey.answered.is_empty()) {
             thread::sleep(Duration::from_secs(1));
         }
-        console::resume_lock::hold(None);
+        console::resume_lock::release();
     });
 }

@@ -1,0 +1,32 @@
+# Stamps
+
+**Decision:** every resume, every start without a launcher, every archive and every end leaves a stamp on the working directory, which the job directory lists first.
+A job directory that meets a stamp which it does not know is older than the program's files. The code is `crates/undo/src/stamps.rs`.
+
+## The problem
+
+There were two kinds of stamp, both extended attributes, and both did without if the attribute could not be set. So nothing was noticed on NFS 3. A leg from `resume --no-start` had none.
+Jobs shared 16 and 4 names, so a second job in one directory could erase the first one's stamp.
+
+The review held that a snapshot from within one leg is beyond any runtime. An independent test refuted that with a real block snapshot: the job wrote two more archives and finished, the snapshot was put back,
+and the resume appended `1 2 3` again, with code 0. The witness was there, and was only renewed too seldom.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Always a hidden file | Every job with an archive would litter its directory, and programs list that |
+| Refuse where attributes fail | No resume on NFS 3 |
+| **An attribute, or else a file in `.regrow-stamps-UID`** | Chosen. Once that directory is there, later stamps leave the working directory's names alone |
+| Refuse if the working directory is read-only | Models are run from their installation. The directory around the job directory takes the stamp instead, and only if that fails too is there a refusal |
+
+Each job has its own name now. From 40 attributes on, further jobs use the hidden directory, since ext4 has one block for them.
+
+A renewal never replaces a stamp that it does not know, and a console that comes after the end renews nothing. Otherwise `regrow attach` on an old copy would erase the evidence.
+A stop has no stamp after that of its archive, since a script may be copying the job by then.
+
+A file counts as changed if it is newer than the latest stamp that the job directory *knows*. The old rule went by the unknown one, which can now be the job's last act.
+
+## What is left
+
+A snapshot from after the last archive of a leg that then lost its power looks like a job that died earlier. An archive or an end whose stamp cannot be written goes without.
