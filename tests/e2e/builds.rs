@@ -99,9 +99,7 @@ fn a_resumed_job_and_a_rank_that_loads_a_plugin_as_it_replays_keep_their_build()
     job.resume("").wait_for_progress().tell("load").wait_for_line("loaded");
     model.overwrite();
     job.kill_rank(1).wait_for_recovery();
-    job.wait_for_progress().cut_all_power();
-    // The archive is from before the plugin was loaded.
-    job.resume("").wait_for_warning("late.so, which has changed").wait_for_progress().stop_with_archive();
+    job.wait_for_progress().stop_with_archive();
     model.delete();
     job.resume("").wait_for_progress();
     job.stop().assert_passed();
@@ -114,6 +112,42 @@ fn a_library_that_the_job_generates_is_loaded_as_it_is_each_time_and_replayed_as
     job.tell("generate").wait_for_line("generated").kill_rank(1).wait_for_recovery();
     job.wait_for_progress();
     job.stop().assert_passed();
+}
+
+#[test]
+fn a_library_that_the_job_replaces_is_loaded_as_it_is_each_time_and_replayed_as_it_was() {
+    for program in ["model", "start"] {
+        let model = Installation::new();
+        let mut job = Job::run(&model.options("--checkpoint-every 1h"), &model.program(program));
+        job.tell("replace").wait_for_line("replaced").kill_rank(1).wait_for_recovery();
+        job.wait_for_progress().kill_machines(&["m0"]).wait_for_recovery();
+        job.wait_for_progress();
+        job.stop().assert_passed();
+    }
+}
+
+/// The model fails for any build but the first, as it would under MPICH.
+#[test]
+fn a_plugin_that_is_rebuilt_before_a_resume_loads_it_again_is_the_new_build_with_a_warning() {
+    let model = Installation::new();
+    let mut job = Job::run(&model.options("--checkpoint-every 1h"), &model.program("model"));
+    job.wait_for_progress().stop_with_archive();
+    job.resume("").wait_for_progress().tell("load").wait_for_line("loaded").cut_all_power();
+    model.overwrite();
+    job.resume("").wait_for_warning("late.so, which has changed").tell("stop");
+    assert!(job.finish_with(1).stderr.contains("late.so is build 2"));
+}
+
+#[test]
+fn a_wrappers_last_line_runs_the_tool_that_the_program_has_replaced() {
+    let mut job = Job::init("-n 1 --machines 1", &Program::new("errands.c", "").through("starting.sh"));
+    fs::write(job.path("script"), r#"./tool; echo $?; "$@"; ./tool; echo $?"#).unwrap();
+    for (name, original) in [("tool", "/bin/true"), ("later", "/bin/false")] {
+        Program { path: original.into(), args: String::new() }.copy_to(&job.path(name));
+    }
+    crate::undoing::give_errand(&job, 0, "mv later tool");
+    job.start_nodes(1).attach().wait_for_line("done 0");
+    assert_eq!(job.stop().stdout, "0\ndone 0\n1\n");
 }
 
 /// The later command differs in one word that it says.

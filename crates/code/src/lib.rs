@@ -2,8 +2,8 @@
 //!
 //! **A rank never maps a program or a library from where it was installed. It maps a copy that is kept in the
 //! job directory under the digest of its contents.** The first use of a path *pins* it to that copy, for
-//! every rank, incarnation and leg. What the job may have made itself is not pinned, and there a receipt
-//! says which copy was loaded.
+//! every start of a rank, in every leg. Once a rank runs, the job itself may have made or replaced a file. So
+//! it is given a copy of what is there now, and a receipt says which.
 //!
 //! | Module | What it does |
 //! |---|---|

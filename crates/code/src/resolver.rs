@@ -1,18 +1,21 @@
 //! Decides what a path stands for, when a process of the job wants to load or run it.
 
-use crate::aliases::{LIBRARY, is_mpi};
+use crate::aliases::{ALIASES, LIBRARY, is_mpi};
 use crate::form::{Interpreter, interpreter};
 use crate::{Form, Name, Store};
 use regrow_undo::copies::moved::Moves;
 use regrow_undo::outage::may_pass;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// How many scripts may be each other's interpreters, as in the kernel.
@@ -31,7 +34,7 @@ pub enum Found {
 pub struct Loaded {
     pub found: Found,
     pub is_pinned: bool,
-    /// Whether another build has been put at the path since it was pinned.
+    /// Whether the path is pinned, and another build has been put there since.
     pub has_changed: bool,
 }
 
@@ -62,12 +65,16 @@ pub struct Resolver {
     pub(crate) store: Store,
     created: SystemTime,
     moves: Moves,
+    names: Mutex<HashMap<Version, Name>>,
 }
+
+/// A path without links, a form, and the file's inode, size and time of change.
+type Version = (PathBuf, Form, [u64; 4]);
 
 impl Resolver {
     /// The job was `created` then.
     pub fn new(store: Store, created: SystemTime) -> Resolver {
-        Resolver { store, created, moves: Moves::default() }
+        Resolver { store, created, moves: Moves::default(), names: Mutex::default() }
     }
 
     /// Pins stay under the paths that processes use, and the files are sought where those lead now.
@@ -75,9 +82,41 @@ impl Resolver {
         Resolver { moves, ..self }
     }
 
-    /// Whether `path` no longer leads to the file that was pinned.
-    fn leads_elsewhere(&self, path: &Path, pinned: &Name) -> bool {
-        fs::canonicalize(path).is_ok_and(|now| now != self.moves.of(pinned.origin()))
+    /// What stands at `path` in place of the build that is `pinned` there, if the job itself may have put it there. Times
+    /// prove nothing: an old file may have been moved there with its directory.
+    fn replacement(&self, path: &Path, form: Form, pinned: &Name) -> io::Result<Option<Found>> {
+        let is_regrows = ALIASES.iter().any(|alias| pinned.origin().ends_with(alias))
+            || self.store.pinned(LIBRARY.as_ref(), Form::Plain)?.as_ref() == Some(pinned);
+        if is_regrows || !may_be_replaced(path) && !may_be_replaced(pinned.origin()) {
+            return Ok(None);
+        }
+        let open = |status: Metadata| status.is_file().then(|| File::open(path)).transpose();
+        let present = match fs::metadata(path).and_then(open) {
+            Ok(Some(file)) => self.name_of(&file, pinned.form()).ok(),
+            // A file server's error is no change.
+            Err(cause) if may_pass(&cause) => return Ok(None),
+            _ => None,
+        };
+        let is_pinned = |it: Name| {
+            it.is_same_build(pinned)
+                && self.moves.of(pinned.origin()).canonicalize().is_ok_and(|origin| origin == it.origin())
+        };
+        (!present.is_some_and(is_pinned)).then(|| examine(&self.store, path, form, true)).transpose()
+    }
+
+    /// Each machine reads a file that is older than the job only once.
+    fn name_of(&self, file: &File, form: Form) -> io::Result<Name> {
+        let status = file.metadata()?;
+        let origin = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        let key =
+            (origin, form, [status.ino(), status.size(), status.ctime() as u64, status.ctime_nsec() as u64]);
+        let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(name) = names.get(&key) {
+            return Ok(name.clone());
+        }
+        let name = Store::name_of(file, form)?;
+        names.extend((!self.is_new(&status)).then(|| (key, name.clone())));
+        Ok(name)
     }
 
     /// Pins a file before the job starts. `original` has its contents.
@@ -122,14 +161,15 @@ impl Resolver {
         };
         let present = fs::metadata(moved).ok();
         let is_new = present.as_ref().is_some_and(|it| self.is_new(it));
-        // A link on the way may have been changed to lead to another old file.
-        let leads_elsewhere = || {
-            let pinned = self.store.pinned(path, form).ok().flatten();
-            pinned.is_some_and(|pinned| self.leads_elsewhere(moved, &pinned))
-        };
         // What lies under /proc is another file in each process.
-        if path.starts_with("/proc") || asker.may_have_made && (is_new || leads_elsewhere()) {
+        if path.starts_with("/proc") || asker.may_have_made && is_new {
             return examine(&self.store, false);
+        }
+        // A pin binds only a start that has changed nothing, and so may be repeated.
+        if (asker.may_have_made || !asker.is_starting)
+            && let Some(pinned) = self.store.pinned(path, form)?
+        {
+            return Ok(self.replacement(moved, form, &pinned)?.unwrap_or(Found::Kept(pinned)));
         }
         if let Some(stand_in) = self.stand_in(asker, moved) {
             return self.store.known(path, form).map_or_else(|| examine(stand_in, true), Ok);
@@ -182,16 +222,11 @@ impl Resolver {
 
     pub(crate) fn load(&self, asker: Asker, path: &Path) -> io::Result<Loaded> {
         let (found, path) = (self.find(asker, path, Form::Plain)?, asker.absolute(path)?);
-        let pinned = self.store.pinned(&path, Form::Plain)?.filter(|it| found == Found::Kept(it.clone()));
-        let has_changed = pinned.as_ref().is_some_and(|pinned| {
-            let path = self.moves.through_links(&path);
-            let is_elsewhere = self.leads_elsewhere(&path, pinned);
-            fs::metadata(&path).is_ok_and(|it| it.is_file() && (is_elsewhere || self.is_new(&it)))
-                && File::open(&path)
-                    .and_then(|file| Store::name_of(&file, Form::Plain))
-                    .is_ok_and(|present| present.digest != pinned.digest)
-        });
-        Ok(Loaded { found, is_pinned: pinned.is_some(), has_changed })
+        let (is_pinned, has_changed) = match (&found, self.store.pinned(&path, Form::Plain)?) {
+            (Found::Kept(name), Some(pinned)) => (*name == pinned, !name.is_same_build(&pinned)),
+            (_, pinned) => (false, pinned.is_some()),
+        };
+        Ok(Loaded { found, is_pinned, has_changed })
     }
 
     fn is_new(&self, file: &Metadata) -> bool {
@@ -290,6 +325,17 @@ fn examine(store: &Store, path: &Path, form: Form, in_outage: bool) -> io::Resul
         None => return Ok(Found::Other),
     };
     store.keep(&file, form).map(Found::Kept)
+}
+
+/// Whether this user can change what `path` leads to. A site's or the system's upgrade is never the job's own doing.
+fn may_be_replaced(path: &Path) -> bool {
+    let is_open = |(status, part): (Metadata, &Path)| {
+        // Only its owner may replace what is in a directory such as `/tmp`.
+        let is_sticky = status.is_dir() && status.mode() & libc::S_ISVTX != 0;
+        status.uid() == rustix::process::geteuid().as_raw()
+            || !is_sticky && rustix::fs::access(part, Access::WRITE_OK).is_ok()
+    };
+    path.ancestors().filter_map(|part| Some((fs::symlink_metadata(part).ok()?, part))).any(is_open)
 }
 
 /// Whether a copy would run as the file does.

@@ -129,7 +129,10 @@ fn substitute(path: &[u8]) -> Option<Vec<u8>> {
     let Some(client) = Client::inherited() else { return Some(path.into()) };
     match client.load(path, is_rank) {
         // Another thread's loads need no receipt while every incarnation is sure to get the same answer.
-        Ok(Loaded { found: Found::Kept(_), is_pinned: false, .. }) | Err(_) if is_rank => {
+        Ok(Loaded { found: Found::Kept(_), is_pinned: false, .. } | Loaded { has_changed: true, .. })
+        | Err(_)
+            if is_rank =>
+        {
             recorded().or_else(|| Some(path.into()))
         }
         Ok(Loaded { found, .. }) => found.substitute(path, |name| client.locate(name)).ok(),
@@ -384,7 +387,7 @@ impl Session<'_> {
             let loaded = client.load(path, true).ok()?;
             if loaded.has_changed {
                 session.warn_once("changed code", || {
-                    format!("loads {shown}, which has changed. It gets the build that the job began with")
+                    format!("loads {shown}, which has changed since the job first used it. It gets what is there now")
                 });
             }
             Some(loaded.found)
