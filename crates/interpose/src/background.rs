@@ -2,9 +2,10 @@
 //! can do without from one that has work left.
 //!
 //! A failure halts the job. An archive is made all the same, and a resume goes on without them and leaves a doubt. Those
-//! that `--trust` names are left out of either in silence.
+//! that `--trust` names are left out of either in silence, unless they share a place in a file with the rank, which would go
+//! back to its own last write, and write over theirs.
 
-use crate::script::{beside, link, name_of, parent_of, read};
+use crate::script::{beside, link, name_of, output_shared_with_rank, parent_of, read};
 use crate::{Outside, Session};
 use regrow_code::unwatched::is_trusted;
 use regrow_shm::Board;
@@ -24,6 +25,20 @@ pub struct Background {
 struct Process {
     name: String,
     is_trusted: bool,
+    /// The file in which it shares the rank's place, if that is why it is not trusted.
+    shared_file: Option<String>,
+}
+
+impl Process {
+    fn remedy(&self) -> String {
+        match &self.shared_file {
+            Some(file) => format!(
+                "`--trust` does not cover it, since it shares the rank's place in {file}. Give it a log of its own, as \
+                 with `>monitor.log 2>&1`, or open that file with `>>`"
+            ),
+            None => "Give `--trust` with that program if it only monitors".into(),
+        }
+    }
 }
 
 fn examine(&pid: &u32) -> Process {
@@ -33,7 +48,7 @@ fn examine(&pid: &u32) -> Process {
     let has_trusted_word = line.split(|&byte| byte == 0).take(2).any(|it| is_trusted(&board, it));
     let is_relay = line == b"/bin/cat\0" && link(pid, &format!("fd/{}", regrow_shm::fd::BOARD)).is_empty();
     let is_trusted = is_relay || has_trusted_word || is_trusted(&board, name.as_bytes());
-    Process { name, is_trusted }
+    Process { name, is_trusted, shared_file: None }
 }
 
 /// Whether this process, or one beside the rank that it descends from, is left out in silence.
@@ -46,8 +61,10 @@ pub fn is_trusted_to_go(pid: u32) -> bool {
 
 /// One of these that is not trusted, if there is any. A trusted one answers for all that it has started.
 fn worst(pids: &[u32]) -> Process {
-    let unknown = Process { name: "a process".into(), is_trusted: false };
-    tops(pids).map(examine).min_by_key(|it| it.is_trusted).unwrap_or(unknown)
+    let unknown = Process { name: "a process".into(), is_trusted: false, shared_file: None };
+    let worst = tops(pids).map(examine).min_by_key(|it| it.is_trusted).unwrap_or(unknown);
+    let shared_file = pids.iter().filter(|_| worst.is_trusted).find_map(|&pid| output_shared_with_rank(pid));
+    Process { is_trusted: worst.is_trusted && shared_file.is_none(), shared_file, ..worst }
 }
 
 /// Those that no other of them has started. One may have ended since it was listed, as a monitor's commands do all the time.
@@ -100,10 +117,10 @@ impl Session<'_> {
         });
         if let Some(hindrance) = outside.background.hindrance() {
             let why = outside.companions.refusal().map(|it| format!(", because {it}")).unwrap_or_default();
+            let remedy = outside.background.worst().map(Process::remedy).unwrap_or_default();
             self.warn_once("background", || {
                 format!(
-                    "{hindrance}{why}. A failure of this rank will halt the job, and a resume will leave a doubt, \
-                     unless `--trust` names that program"
+                    "{hindrance}{why}. A failure of this rank will halt the job, and a resume will leave a doubt. {remedy}"
                 )
             });
         }
@@ -120,10 +137,10 @@ impl Session<'_> {
         match background.worst() {
             None => return,
             Some(Process { is_trusted: true, .. }) => {}
-            Some(Process { name, .. }) if self.outside.files.comes_from_archive() => {
+            Some(process @ Process { name, .. }) if self.outside.files.comes_from_archive() => {
                 crate::doubt::note(&format!(
-                    "was resumed without `{name}`, which had been running in the background and may have had work left. \
-                     Give `--trust` with that program if it only monitors"
+                    "was resumed without `{name}`, which had been running in the background and may have had work left. {}",
+                    process.remedy()
                 ));
             }
             Some(Process { name, .. }) if background.of_script.is_some() => {

@@ -32,6 +32,7 @@ pub use family::{link, read, read_at};
 pub use fences::before_change;
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
+pub use sharing::output_shared_with_rank;
 pub use tee::{doubt_log, log_for, refusal_for_log, take_over_from_tee};
 pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, withdraw_image};
 

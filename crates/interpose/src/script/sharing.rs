@@ -144,6 +144,22 @@ pub fn are_distinct(one: (u32, RawFd), other: (u32, RawFd)) -> Option<bool> {
     (order >= 0).then_some(order > 0)
 }
 
+/// In the rank: a file that `pid` may write at the rank's own offset.
+pub fn output_shared_with_rank(pid: u32) -> Option<String> {
+    let outputs = |pid| {
+        descriptors(pid).filter_map(move |fd| {
+            let flags = describe((pid, fd))?.0 as i32;
+            let has_place = flags & libc::O_ACCMODE != libc::O_RDONLY && flags & libc::O_APPEND == 0;
+            has_place.then(|| ((pid, fd), family::link(pid, &format!("fd/{fd}"))))
+        })
+    };
+    let own = Vec::from_iter(outputs(crate::threads::real_pid() as u32));
+    let is_shared = |(at, path): &(_, Vec<u8>)| {
+        own.iter().any(|it| it.1 == *path && are_distinct(it.0, *at) != Some(true))
+    };
+    outputs(pid).find(is_shared).map(|it| crate::files::show(&it.1).into())
+}
+
 impl Session<'_> {
     /// The ancestors must be waiting.
     pub(super) fn find_named(&mut self, ancestors: &[u32]) -> Result<Vec<Named>, String> {
