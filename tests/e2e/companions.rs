@@ -60,7 +60,7 @@ fn assert_survive_failures(scripts: &[&str]) {
         let mut job = behind(script, OFTEN);
         after_checkpoints(&mut job).kill_rank(0).wait_for_recovery();
         after_checkpoints(&mut job).kill_machines(&["m0"]).wait_for_recovery();
-        // To end before the place of the failure is a known issue, which `writing_less_the_second_time` shows.
+        // To end before the place of the failure leaves a doubt, as `writing_less_the_second_time` shows.
         after_checkpoints(&mut job);
         assert_is_right(&job.stop(), script);
     }
@@ -85,16 +85,34 @@ fn writing_less_the_second_time(script: &str) -> Job {
 
 #[test]
 fn a_job_does_not_succeed_with_lines_that_only_a_lost_rank_has_fed_to_a_filter() {
-    for script in [r#""$@" | tee log | cat >/dev/null"#, r#""$@" | while read -r it; do echo $it; done >log"#]
-    {
+    for script in [
+        r#""$@" | cat >log"#,
+        r#""$@" | tee log | cat >/dev/null"#,
+        r#""$@" | while read -r it; do echo $it; done >log"#,
+    ] {
         writing_less_the_second_time(script).stop_with_doubt("that file's end is left over");
     }
 }
 
 #[test]
-#[should_panic(expected = "that file's end is left over")]
-fn known_issue_a_filters_file_has_only_what_the_last_incarnation_has_printed() {
-    assert_eq!(writing_less_the_second_time(r#""$@" | cat >log"#).stop_or_report().read("log"), "first\n");
+fn a_job_does_not_succeed_with_such_lines_if_the_filter_is_a_loop_within_a_larger_script() {
+    let script = r#""$@" | { while read -r it; do echo $it; done >log; echo last; }"#;
+    writing_less_the_second_time(script).stop_with_doubt("that file's end is left over");
+}
+
+#[test]
+fn a_job_does_not_succeed_with_such_lines_if_the_filter_is_killed() {
+    let script = r#"exec 3> >(exec cat >log); "$@" >&3; kill -KILL $!; true"#;
+    writing_less_the_second_time(script).stop_with_doubt("that file's end is left over");
+}
+
+#[test]
+fn a_job_does_not_succeed_with_such_lines_if_the_filter_closes_its_file_before_a_second_failure() {
+    let filter = r#"while read -r it && [ $it != ready ]; do echo $it; done >log; cat"#;
+    let mut job = writing_less_the_second_time(&format!(r#""$@" | {{ {filter}; }}"#));
+    job.tell("ready").wait_for_line("ready").regrow("archive job");
+    job.kill_rank(0).wait_for_recovery();
+    job.stop_with_doubt("that file's end is left over");
 }
 
 #[test]
@@ -207,27 +225,44 @@ fn a_helper_that_could_not_be_captured_hinders_no_recovery_once_it_has_ended() {
     assert_eq!(outcome.read("log").replacen("from the helper\n", "", 1), String::from_iter(lines) + "3\n");
 }
 
-#[test]
-#[should_panic(expected = "the helper's line has been written over")]
-fn known_issue_a_restored_rank_keeps_what_a_trusted_helper_has_written_to_its_log() {
-    let script = r#"exec >log; sh helper & "$@""#;
+/// The trusted helper has printed to `log`, where the rank has yet to print.
+fn sharing_with_a_trusted_helper(redirection: &str, prepare: impl FnOnce(&mut Job)) -> Job {
     let options = "-n 1 --machines 1 --trust helper --checkpoint-every 1h";
     let mut job = Job::init(options, &Program::new("errands.c", "").through("starting.sh"));
-    std::fs::write(job.path("script"), script).unwrap();
+    std::fs::write(job.path("script"), format!(r#"exec {redirection}log; sh helper & "$@""#)).unwrap();
     std::fs::write(
         job.path("helper"),
         "until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo from the helper",
     )
     .unwrap();
-    job.start_nodes(1).attach().wait_for_checkpoints(1);
-    let_helper_end(&mut job).kill_rank(0).wait_for_recovery();
+    prepare(job.start_nodes(1).attach().wait_for_checkpoints(1));
     crate::undoing::give_errand(&job, 0, ": >ran");
+    job
+}
+
+#[test]
+fn a_failure_halts_the_job_if_a_trusted_helper_shares_the_ranks_place_in_its_log() {
+    let mut job = sharing_with_a_trusted_helper(">", |job| _ = let_helper_end(job).kill_rank(0));
+    job.wait("a halt or the errand", |job| (job.has_ended() || job.path("ran").exists()).then_some(()));
+    job.tell("stop");
+    let outcome = job.assert_halts(&["beside the rank"]);
+    assert!(outcome.stderr.contains("shares the rank's place in"), "{}", outcome.stderr);
+    assert_eq!(outcome.read("log"), "from the helper\n");
+}
+
+#[test]
+fn a_resume_has_a_doubt_if_a_trusted_helper_shares_the_ranks_place_in_its_log() {
+    let mut job = sharing_with_a_trusted_helper(">", |job| _ = job.stop_with_archive());
+    job.resume("").wait_for_file("ran");
+    job.stop_with_doubt("shares the rank's place in");
+}
+
+#[test]
+fn a_restored_rank_keeps_what_a_trusted_helper_has_appended_to_its_log() {
+    let mut job =
+        sharing_with_a_trusted_helper(">>", |job| _ = let_helper_end(job).kill_rank(0).wait_for_recovery());
     job.wait_for_file("ran");
-    assert_eq!(
-        job.stop().read("log"),
-        "from the helper\ndone 0\n",
-        "the helper's line has been written over"
-    );
+    assert_eq!(job.stop().read("log"), "from the helper\ndone 0\n");
 }
 
 /// A real limit might expire before the failure. So this timer expires each second, and does nothing.

@@ -7,6 +7,8 @@ int main(int argc, char **argv) {
     long number = SYS_access;
     __asm__ volatile(UNSEEN : "+a"(number) : "D"("forgotten"), "S"(F_OK) : "rcx", "r11", "memory");
     puts(number == 0 ? "first" : "first\nsecond"), fflush(stdout);
-    while (!is_told("stop")) usleep(2000);
+    /* A filter may take the first of these for the end of its part, and passes on the second. */
+    for (int is_ready = 0; !is_told("stop"); usleep(2000))
+        if (!is_ready && (is_ready = is_told("ready"))) puts("ready\nready"), fflush(stdout);
     MPI_Finalize();
 }

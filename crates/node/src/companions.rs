@@ -3,6 +3,8 @@
 //! The arguments are as for `regrow __finish`. The images are those of the board's first members, in order. The keeper
 //! writes there what id each has got and how it ends, since the process that takes it for its child cannot ask the kernel.
 
+mod unconfirmed;
+
 use crate::script::{Arguments, crash, start};
 use regrow_shm::{Board, Life};
 use rustix::process::{Pid, Signal, WaitOptions, setpgid};
@@ -14,6 +16,7 @@ pub fn keep() -> ! {
         std::process::exit(2);
     };
     board.set_keeper(Some(std::process::id()));
+    let outputs = unconfirmed::Outputs::list(&board, open.iter().map(|it| &it.0));
     let (members, mut groups) = (Vec::from_iter(board.members()), BTreeMap::new());
     for (place, image) in images.into_iter().enumerate() {
         regrow_snapshot::revived::skip_ids(|| members.iter().map(|it| it.first as i32));
@@ -29,6 +32,7 @@ pub fn keep() -> ! {
         board.set_life(place, Life::Running(child.as_raw_pid() as u32));
     }
     drop(open);
+    let watch = outputs.watch(Board(board.0));
     while let Ok(Some((child, status))) = rustix::process::wait(WaitOptions::empty()) {
         if board.complaint().is_some() {
             give_up(&board);
@@ -39,6 +43,7 @@ pub fn keep() -> ! {
             board.set_life(place, if is_awaited { Life::Ended(status.as_raw()) } else { Life::Gone });
         }
     }
+    watch.finish();
     board.set_keeper(None);
     std::process::exit(0)
 }

@@ -5,7 +5,7 @@
 
 mod companions;
 
-pub use companions::{Life, MOST_MEMBERS, Member};
+pub use companions::{Life, MOST_MEMBERS, Member, doubt_of_leftover, is_plain_output};
 
 use crate::{FirstIds, Home, fd};
 use rustix::fs::{Mode, OFlags};

@@ -182,6 +182,7 @@ impl RankProcess {
                 for text in unsynced
                     .into_iter()
                     .chain(lost.flatten())
+                    .chain(board.unconfirmed_files().iter().map(|it| regrow_shm::doubt_of_leftover(it)))
                     .chain(doubt_about_resumes(&job, blocking))
                     .chain(unfenced.unwrap_or_default())
                 {

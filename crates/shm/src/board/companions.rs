@@ -1,6 +1,7 @@
 //! The part of the board through which a rank collects the processes beside it, and by which restored ones know each other.
 
-use super::{Board, Layout};
+use super::{Board, LONGEST_COMPLAINT, Layout};
+use rustix::fs::OFlags;
 use std::mem::offset_of;
 use std::os::fd::AsFd;
 
@@ -19,6 +20,7 @@ pub(super) struct Part {
     keeper: u32,
     count: u32,
     members: [[u32; WORDS]; MOST_MEMBERS],
+    unconfirmed: [u8; LONGEST_COMPLAINT],
 }
 
 macro_rules! within {
@@ -61,6 +63,18 @@ impl Life {
             Life::Gone => [4, 0, 0],
         }
     }
+}
+
+/// The doubt for one of [`Board::unconfirmed_files`] that nothing will write any more.
+pub fn doubt_of_leftover(path: &str) -> String {
+    format!(
+        "has a restored filter that has written less to {path} than before its failure, so that file's end is left over"
+    )
+}
+
+/// Whether a companion may write on at the end of a file that has these flags, with no fence: it was opened as by `>`.
+pub fn is_plain_output(flags: OFlags) -> bool {
+    flags & (OFlags::RWMODE | OFlags::APPEND) == OFlags::WRONLY
 }
 
 fn word_of(member: usize, word: usize) -> u64 {
@@ -149,6 +163,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_keeper(&self, pid: Option<u32>) {
         self.set_word(within!(keeper), pid.unwrap_or(0));
+    }
+
+    /// The paths of the files whose ends only a lost incarnation's companions may have written. The last may be cut short.
+    pub fn unconfirmed_files(&self) -> Vec<String> {
+        self.text(within!(unconfirmed)).iter().flat_map(|text| text.lines()).map(Into::into).collect()
+    }
+
+    pub fn set_unconfirmed_files<'a>(&self, paths: impl Iterator<Item = &'a str>) {
+        self.set_text(within!(unconfirmed), &Vec::from_iter(paths).join("\n"));
     }
 
     /// It allocates nothing.

@@ -5,7 +5,7 @@
 //! | reading | a process that had been paused would read the later state too |
 //! | using a pipe | all its users go back to the same instant, and the rank only writes |
 //! | printing | the console takes each line once, and the job halts if stdout differs |
-//! | a filter's write at the end of a file that it had open, at its own offset | the second run is compared with what the file has there, and a file that was emptied halts the job |
+//! | a filter's write at the end of a file that it had open, at its own offset | the second run is compared with what the file has there, and a file that was emptied halts the job. The keeper sees to it that the second run gets as far |
 //!
 //! Any other raises [`Fence::Companion`], which the next checkpoint ends.
 
@@ -18,13 +18,11 @@ use crate::script::{await_lease_of_script, board, family, halt, may_change, name
 use crate::syscall::{Syscall, borrow};
 use crate::threads::real_pid;
 use libc::*;
-use regrow_shm::{Board, fd};
+use regrow_shm::{Board, fd, is_plain_output};
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
 use std::os::fd::BorrowedFd;
 
-/// A shell's redirections use the descriptors below this.
-const FEW: i32 = 10;
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 /// Comes before each call by a script.
@@ -32,13 +30,6 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
     let is_in_force = !board().has_rank_left() || super::resting::is_restored() && !board().is_dismissed();
     if board().companions_epoch() == 0 || !is_in_force {
         return;
-    }
-    if board().keeper().is_some() && board().has_rank_left() {
-        match call.number {
-            SYS_close if call.int(0) >= 0 => doubt_leftover(call.int(0)),
-            SYS_exit_group => (1..FEW).for_each(doubt_leftover),
-            _ => {}
-        }
     }
     if place.is_some() && board().is_capture_late() {
         board().note_late_look();
@@ -68,19 +59,6 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
             show(&path_of(call.int(0)))
         )),
         _ => raise(&what),
-    }
-}
-
-/// A filter's writes do not wait for the rank's receipts, so a lost rank may have fed it more than its successor does.
-fn doubt_leftover(fd: i32) {
-    let is_plain_output = rustix::fs::fcntl_getfl(borrow(fd))
-        .is_ok_and(|flags| flags & (OFlags::RWMODE | OFlags::APPEND) == OFlags::WRONLY);
-    let Some(file) = is_plain_output.then(|| named_file(fd)).flatten() else { return };
-    if rustix::fs::tell(borrow(fd)).is_ok_and(|offset| offset < file.st_size as u64) {
-        crate::doubt::note(&format!(
-            "has a restored filter that has written less to {} than before its failure, so that file's end is left over",
-            show(&path_of(fd))
-        ));
     }
 }
 
@@ -150,7 +128,7 @@ pub(super) fn stand_still_if_rank_has_failed() {
 /// Whether the call leaves every byte that its file has as it is, and no gap. `None` unless it writes at an offset of its own.
 fn extends_or_repeats(call: Syscall) -> Option<bool> {
     let fd = matches!(call.number, SYS_write | SYS_writev).then_some(call.int(0))?;
-    rustix::fs::fcntl_getfl(borrow(fd)).ok().filter(|flags| !flags.contains(OFlags::APPEND))?;
+    rustix::fs::fcntl_getfl(borrow(fd)).ok().filter(|&flags| is_plain_output(flags))?;
     // Until then a predecessor may still be writing.
     await_lease_of_script();
     let (size, offset) = (named_file(fd)?.st_size as u64, rustix::fs::tell(borrow(fd)).ok()?);

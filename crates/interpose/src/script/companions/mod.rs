@@ -35,6 +35,8 @@ pub struct Companions {
     kept: Option<Kept>,
     /// Why it holds none, if there are any.
     refusal: Option<String>,
+    /// What [`regrow_shm::Board::unconfirmed_files`] was at the latest capture.
+    unconfirmed: Vec<String>,
     /// After a restore: the rank's descriptors for what its ancestors share with companions, and their places and numbers.
     spares: Vec<(RawFd, Vec<(usize, RawFd)>)>,
 }

@@ -34,6 +34,12 @@ impl Session<'_> {
     pub(in crate::script) fn revive_companions(&mut self) -> bool {
         let companions = &mut self.outside.companions;
         companions.spares.drain(..).for_each(|(fd, _)| _ = raw(libc::SYS_close, [fd as usize, 0, 0, 0]));
+        // The next keeper watches only those that a companion still has.
+        for path in std::mem::take(&mut companions.unconfirmed) {
+            if !companions.files().any(|it| show(&it.at.path) == path) {
+                crate::doubt::note(&regrow_shm::doubt_of_leftover(&path));
+            }
+        }
         let (kept, epoch, _lifted) = (companions.kept.take(), companions.request, crate::lift_limits());
         let opened = kept.as_ref().map(|kept| self.open_for_companions(kept));
         let (kept, opened) = match (kept, opened) {
