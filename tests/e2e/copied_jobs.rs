@@ -362,7 +362,7 @@ fn a_resume_waits_for_a_lock_that_another_process_has_and_a_check_says_so() {
 }
 
 #[test]
-fn a_directory_that_was_moved_is_followed_though_another_run_has_its_path() {
+fn a_scripts_directory_that_was_moved_is_refused_while_another_run_has_its_path() {
     let program = Program::new("renaming.c", "idle").through("working_apart.sh");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
     job.wait_for_checkpoints(1).stop_with_archive();
@@ -370,9 +370,11 @@ fn a_directory_that_was_moved_is_followed_though_another_run_has_its_path() {
         &job,
         "echo first >out/run/name && mv out/run out/first && mkdir out/run && echo second >out/run/name",
     );
+    job.assert_refuses("resume job", "out/run, and that path no longer leads there");
+    shell(&job, "mv out/run out/second && ln -s first out/run");
     job.resume("");
     let outcome = job.stop();
-    assert!(outcome.file("out/first/mark").exists() && !outcome.file("out/run/mark").exists());
+    assert!(outcome.file("out/first/mark").exists() && !outcome.file("out/second/mark").exists());
 }
 
 #[test]

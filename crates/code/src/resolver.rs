@@ -3,8 +3,8 @@
 use crate::aliases::{ALIASES, LIBRARY, is_mpi};
 use crate::form::{Interpreter, interpreter};
 use crate::{Form, Name, Store};
-use regrow_undo::copies::moved::Moves;
 use regrow_undo::outage::may_pass;
+use regrow_undo::redirects::Redirects;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -64,7 +64,7 @@ pub(crate) struct Asker {
 pub struct Resolver {
     pub(crate) store: Store,
     created: SystemTime,
-    moves: Moves,
+    redirects: Redirects,
     names: Mutex<HashMap<Version, Name>>,
 }
 
@@ -74,12 +74,12 @@ type Version = (PathBuf, Form, [u64; 4]);
 impl Resolver {
     /// The job was `created` then.
     pub fn new(store: Store, created: SystemTime) -> Resolver {
-        Resolver { store, created, moves: Moves::default(), names: Mutex::default() }
+        Resolver { store, created, redirects: Redirects::default(), names: Mutex::default() }
     }
 
     /// Pins stay under the paths that processes use, and the files are sought where those lead now.
-    pub fn following(self, moves: Moves) -> Resolver {
-        Resolver { moves, ..self }
+    pub fn following(self, redirects: Redirects) -> Resolver {
+        Resolver { redirects, ..self }
     }
 
     /// What stands at `path` in place of the build that is `pinned` there, if the job itself may have put it there. Times
@@ -99,7 +99,7 @@ impl Resolver {
         };
         let is_pinned = |it: Name| {
             it.is_same_build(pinned)
-                && self.moves.of(pinned.origin()).canonicalize().is_ok_and(|origin| origin == it.origin())
+                && self.redirects.of(pinned.origin()).canonicalize().is_ok_and(|origin| origin == it.origin())
         };
         (!present.is_some_and(is_pinned)).then(|| examine(&self.store, path, form, true)).transpose()
     }
@@ -153,13 +153,13 @@ impl Resolver {
         {
             return Ok(Found::Kept(name));
         }
-        let moved = &self.moves.through_links(path);
+        let redirected = &self.redirects.of(path);
         // No alias helps a program that names its MPI by a path.
         let examine = |store, in_outage| match form == Form::Plain && path != LIBRARY && is_mpi(path) {
             true => self.find(Asker { may_have_made: false, ..asker }, LIBRARY.as_ref(), form),
-            false => examine(store, moved, form, in_outage),
+            false => examine(store, redirected, form, in_outage),
         };
-        let present = fs::metadata(moved).ok();
+        let present = fs::metadata(redirected).ok();
         let is_new = present.as_ref().is_some_and(|it| self.is_new(it));
         // What lies under /proc is another file in each process.
         if path.starts_with("/proc") || asker.may_have_made && is_new {
@@ -169,14 +169,14 @@ impl Resolver {
         if (asker.may_have_made || !asker.is_starting)
             && let Some(pinned) = self.store.pinned(path, form)?
         {
-            return Ok(self.replacement(moved, form, &pinned)?.unwrap_or(Found::Kept(pinned)));
+            return Ok(self.replacement(redirected, form, &pinned)?.unwrap_or(Found::Kept(pinned)));
         }
-        if let Some(stand_in) = self.stand_in(asker, moved) {
+        if let Some(stand_in) = self.stand_in(asker, redirected) {
             return self.store.known(path, form).map_or_else(|| examine(stand_in, true), Ok);
         }
         // A loader tries many paths that have led nowhere since the job began, and each would cost requests to a file server.
         let has_stayed_absent = || {
-            moved
+            redirected
                 .ancestors()
                 .find_map(|it| fs::symlink_metadata(it).ok())
                 .is_some_and(|it| it.is_dir() && !self.is_new(&it))

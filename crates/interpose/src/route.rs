@@ -230,7 +230,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Answered(result);
     }
     let (asked, mut moved_paths) = (call, Vec::new());
-    let mut call = undoing::moved::follow(call, &mut moved_paths);
+    let mut call = undoing::redirects::follow(call, &mut moved_paths);
     if let Some(result) = crate::last_words::before_call(call) {
         return Routed::Answered(result);
     }
@@ -259,9 +259,6 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     }
     if matches!(kind, Kind::Leave) {
         children::note_leaving(call);
-        if undoing::others::is_child() {
-            undoing::moved::require_own_libraries();
-        }
     }
     if let Some(result) = crate::signals::interrupt_sleep(call) {
         return Routed::Answered(result);
@@ -309,7 +306,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         Kind::Clock if threads::is_rank() => time::answer(call),
         _ => answer(call, kind),
     };
-    if result == Some(undoing::moved::FOLLOW_AGAIN) {
+    if result == Some(undoing::redirects::FOLLOW_AGAIN) {
         return route(asked, stack);
     }
     let is_recorded = result.is_some() && threads::is_rank();

@@ -31,8 +31,8 @@ pub const RANK_VARIABLE: &str = "REGROW_FOR_RANK_";
 /// Starts answering the questions of ranks, and returns the file of the socket. `store` is the machine's.
 pub fn serve(job: &JobDir, store: &Path) -> io::Result<OwnedFd> {
     let kept = Store::new(job.code()).with_fallback(store.join(FALLBACK)).behind(job.path(), &job.guard());
-    let moves = regrow_undo::Undo::in_job(job.path()).moves().map_err(io::Error::other)?;
-    regrow_code::serve(Resolver::new(kept, job.description().created).following(moves))
+    let redirects = regrow_undo::Undo::in_job(job.path()).redirects().map_err(io::Error::other)?;
+    regrow_code::serve(Resolver::new(kept, job.description().created).following(redirects))
 }
 
 /// Gives up soon, since the disk may hang.

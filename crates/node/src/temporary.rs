@@ -23,8 +23,8 @@ pub fn mark_directories(job: &Description, rank: Rank, _: &Blocking) {
 pub fn make_directories(job: &Description, rank: Rank, _: &Blocking) {
     let named = job.temporary_directories(job.program_of(rank));
     for (path, _) in named.filter(|(path, mark)| !path.is_dir() && File::open(mark).is_ok()) {
-        let moves = job.home.as_ref().and_then(|home| Undo::in_job(home).moves().ok());
-        let path = &moves.unwrap_or_default().of(path);
+        let redirects = job.home.as_ref().and_then(|home| Undo::in_job(home).redirects().ok());
+        let path = &redirects.unwrap_or_default().of(path);
         if let Err(cause) = DirBuilder::new().recursive(true).mode(0o700).create(path) {
             tracing::warn!("cannot make {} for the temporary files of rank {rank}: {cause}", path.display());
         }

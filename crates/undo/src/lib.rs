@@ -44,6 +44,7 @@ pub mod own_disks;
 pub mod printed;
 mod record;
 mod recording;
+pub mod redirects;
 mod rollback;
 pub mod search;
 mod stale;

@@ -1,78 +1,11 @@
-//! A job's paths follow a directory that is moved between its legs, though another run takes the old place.
+//! A path means what is there now. So a run that has been moved goes on only with a link at its old place.
 
 use crate::copied_jobs::shell;
 use crate::open_bugs::ONE;
 use regrow_tests::{Job, Program};
 use std::fs;
 
-#[test]
-fn absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_path() {
-    let top = tempfile::tempdir().unwrap();
-    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
-    let make = |name: &str| fs::create_dir(at("run")).and_then(|()| fs::write(at("run/name"), name)).unwrap();
-    make("own\n");
-    let mut job = Job::run(&format!("{ONE} --cwd {}", at("run").display()), &Program::new("absolute.c", ""));
-    job.wait_for_line("round").stop_with_archive();
-    fs::rename(at("run"), at("first")).unwrap();
-    make("sibling\n");
-    job.resume("").wait_for_line("round").stop_with_archive();
-    fs::rename(at("first"), at("second")).unwrap();
-    job.resume("").wait_for_line("round");
-    fs::write(at("second/stop"), "").unwrap();
-    let rounds = job.finish().with_whole_output().stdout.lines().count();
-    for name in ["second/by-rank", "second/by-command"] {
-        assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
-    }
-    assert_eq!(fs::read_dir(at("run")).unwrap().count(), 1);
-}
-
-#[test]
-fn a_move_is_followed_by_the_first_call_and_through_links_and_beside_the_working_directory() {
-    for (given, moved) in
-        [("all/run", "all/run"), ("link/run", "all/run"), ("all/out/../run", "all/run"), ("all/out", "all")]
-    {
-        let top = tempfile::tempdir().unwrap();
-        let at = |name: &str| top.path().canonicalize().unwrap().join(name);
-        let make = |file: &str| {
-            ["all/run", "all/out"].iter().for_each(|it| fs::create_dir_all(at(it)).unwrap());
-            fs::write(at(given).join(file), "").unwrap();
-        };
-        std::os::unix::fs::symlink("all", at("link")).unwrap();
-        make("own");
-        // An equal directory in its place would be a copy of it.
-        fs::write(at("all/run/input"), "").unwrap();
-        let within = at(given).canonicalize().unwrap().strip_prefix(at(moved)).unwrap().join("stop");
-        let program = Program::new("by_path.c", at(given).to_str().unwrap());
-        let mut job = Job::run(&format!("{ONE} --cwd {}", at("all/run").display()), &program);
-        job.wait_for_line("ready").stop_with_archive();
-        fs::rename(at(moved), at("first")).unwrap();
-        make("stop");
-        job.resume("").status();
-        job.stop_with_archive();
-        fs::rename(at("first"), at("second")).unwrap();
-        job.resume("").status();
-        fs::write(at("second").join(within), "").unwrap();
-        job.finish();
-        assert!(at(given).join("stop").exists(), "{given}");
-    }
-}
-
-#[test]
-fn the_first_relative_path_after_a_move_starts_from_the_new_place() {
-    let top = tempfile::tempdir().unwrap();
-    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
-    fs::create_dir_all(at("run/out")).unwrap();
-    fs::write(at("run/out/own"), "").unwrap();
-    std::os::unix::fs::symlink(at("run/out"), at("run/link")).unwrap();
-    let options = format!("-n 1 --machines 5 --checkpoint-every 1h --cwd {}", at("run").display());
-    let mut job = Job::run(&options, &Program::new("by_path.c", "link"));
-    job.wait_for_line("ready").stop_with_archive();
-    fs::rename(at("run"), at("first")).unwrap();
-    job.resume("").status();
-    job.kill_rank(0).wait_for_recovery();
-    fs::write(at("first/out/stop"), "").unwrap();
-    job.finish();
-}
+const REFUSAL: &str = "that path no longer leads there";
 
 fn read(job: &Job, name: &str) -> String {
     fs::read_to_string(job.path(name)).unwrap()
@@ -95,7 +28,7 @@ fn legs(script: &str) -> Job {
                 until grep -qs "done $count" $top/log.$count; do kill -0 $! || return 0; sleep 0.1; done
                 {regrow} stop $top/own || [ $? = 75 ]; wait; count=$((count + 1))
             }}
-            start() {{ leg "$1" run --job $top/own -n 1 --on-event 'touch told' -- ${{2-}} {program}; }}
+            start() {{ leg "$1" run --job $top/own -n 1 -- ${{2-}} {program}; }}
             resume() {{ leg "$1" resume $top/own; }}
             {script}"#
         ),
@@ -103,142 +36,178 @@ fn legs(script: &str) -> Job {
     job
 }
 
-/// The job is stopped in `run`, which then becomes `first`, and another `run` is made. `prepare` runs in each.
-fn after_a_move(prepare: &str, errand: &str) -> Job {
-    legs(&format!(
-        r#"mkdir run; cd run; name=own; {prepare}; start true; rm told; cd ..; mv run first
-        mkdir run; cd run; name=other; {prepare}; cd ../first; resume "{errand}""#
-    ))
+/// The latest resume must have been refused. Gives the command with which that ends.
+#[track_caller]
+fn advice(job: &Job) -> String {
+    let said = read(job, "said");
+    assert!(said.contains(REFUSAL), "the resume was not refused for the move: {said}");
+    said.trim_end().rsplit_once(": ").unwrap().1.into()
 }
 
-#[test]
-fn a_move_is_followed_by_the_command_for_events_and_by_a_link_within_the_directory() {
-    let job = after_a_move("ln -s $PWD/a link; ln -s $PWD/b near", "touch $top/run/link near");
-    assert!(["told", "a", "b"].iter().all(|it| job.path("first").join(it).exists()));
-}
-
-#[test]
-fn a_command_that_walks_down_an_old_path_follows_a_directory_that_was_moved() {
-    let job = after_a_move("true", "mkdir -p $top/run/made; echo own >../run/made/series");
-    assert!(!job.path("run/made").exists(), "the directory was made in the other run");
-    assert_eq!(read(&job, "first/made/series"), "own\n");
-}
-
-#[test]
-fn a_relative_path_stays_in_a_run_that_was_moved_up() {
-    let job = legs(
-        r#"mkdir -p study/ocean/ocean; cd study/ocean; start true; mv $top/study/ocean $top/aside
-        rmdir $top/study; mv $top/aside $top/study; resume "echo own >ocean/series""#,
+/// Runs `before` and the command that the refusal names, and then gives `errand` to the job in `directory`.
+fn go_on_as_advised(job: &Job, before: &str, directory: &str, errand: &str) {
+    let (advice, regrow) = (advice(job), regrow_tests::staged_build().join("bin/regrow"));
+    shell(
+        job,
+        &format!(
+            r#"set -e; top=$PWD; {before}; {advice}; cd {directory}
+            for last in errand.*; do :; done; echo "{errand}; touch stop" >$last; {} resume $top/own"#,
+            regrow.display()
+        ),
     );
-    assert_eq!(read(&job, "study/ocean/series"), "own\n");
-}
-
-fn after_a_move_down(errand: &str) -> Job {
-    legs(&format!(
-        r#"mkdir study; cd study; start true; mv $top/study $top/aside
-        mkdir $top/study; mv $top/aside $top/study/first; resume "{errand}""#
-    ))
 }
 
 #[test]
-fn a_command_that_walks_down_the_new_path_of_a_run_that_was_moved_down_gets_there() {
-    assert!(after_a_move_down("mkdir -p $top/study/first/plots").path("study/first/plots").exists());
-}
-
-#[test]
-#[should_panic(expected = "was made in the old place")]
-fn known_issue_a_command_that_walks_down_the_old_path_of_a_run_that_was_moved_down_follows_it() {
-    let job = after_a_move_down("mkdir -p $top/study/plots");
-    assert!(!job.path("study/plots").exists(), "the directory was made in the old place");
-}
-
-#[test]
-fn a_moved_rank_is_replayed_though_a_link_to_the_old_path_has_changed_since() {
+fn absolute_paths_lead_to_a_run_that_was_moved_twice_once_each_refusals_command_has_been_run() {
     let top = tempfile::tempdir().unwrap();
     let at = |name: &str| top.path().canonicalize().unwrap().join(name);
-    fs::create_dir(at("run")).unwrap();
-    let options = format!("-n 1 --machines 5 --checkpoint-every 1h --cwd {}", at("run").display());
-    let mut job = Job::run(&options, &Program::new("errands.c", ""));
-    fs::write(at("run/errand.0"), "ln -s $PWD/absent errand.1").unwrap();
-    job.wait_for_line("done 0").stop_with_archive();
-    fs::rename(at("run"), at("first")).unwrap();
-    std::os::unix::fs::symlink("first", at("run")).unwrap();
-    job.resume("").status();
-    fs::write(at("first/draft"), "rm errand.1").unwrap();
-    fs::rename(at("first/draft"), at("first/absent")).unwrap();
-    job.wait_for_line("done 1");
-    fs::write(at("first/errand.2"), "true").unwrap();
-    job.wait_for_line("done 2").kill_rank(0).wait_for_recovery();
-    fs::write(at("first/stop"), "").unwrap();
-    job.finish();
-}
-
-const LIBRARY: &str = r#"echo "char name[] = \"$name\";" | cc -shared -xc - -o physics.so"#;
-const LINKED: &str = "echo 'extern char name[]; int puts(const char *); int main() { puts(name); }' | cc -xc - -xnone $top/run/physics.so";
-const STATIC: &str = r#"echo "int creat(const char *, int), dprintf(int, const char *, ...);
-    int main() { dprintf(creat(\"$top/run/result\", 0666), \"own%c\", 10); }" | cc -static -xc -"#;
-
-/// A run with the program that `build` makes, and another run in its old place. `last` ends the second leg.
-fn with_tool(build: &str, last: &str) -> Job {
-    legs(&format!(
-        r#"mkdir run; cd run; name=own; {LIBRARY}; {build} -o tool; echo '"$@"; ./tool >result' >wrapper; touch a b c
-        start true "sh wrapper"; cd ..; mv run first; mkdir run; cd run; name=other; {LIBRARY}; echo other >result
-        cd ../first; {last}"#
-    ))
+    fs::create_dir(at("run")).and_then(|()| fs::write(at("run/name"), "own\n")).unwrap();
+    let mut job = Job::run(&format!("{ONE} --cwd {}", at("run").display()), &Program::new("absolute.c", ""));
+    job.wait_for_line("round");
+    for (from, to) in [("run", "it's first"), ("it's first", "second")] {
+        job.stop_with_archive();
+        fs::rename(at(from), at(to)).unwrap();
+        job.assert_refuses("resume job --check", REFUSAL);
+        let (_, said) = job.command("resume job");
+        shell(&job, said.trim_end().rsplit_once(": ").unwrap().1);
+        job.resume("").wait_for_line("round");
+    }
+    fs::write(at("second/stop"), "").unwrap();
+    let rounds = job.finish().with_whole_output().stdout.lines().count();
+    for name in ["second/by-rank", "second/by-command"] {
+        assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
+    }
 }
 
 #[test]
-fn a_library_that_is_first_loaded_after_a_move_is_the_runs_own() {
-    let job = with_tool(LINKED, "touch stop; $regrow resume $top/own");
-    assert_eq!(read(&job, "first/result"), "own\n");
-}
-
-fn assert_command_follows(build: &str, errand: &str) {
-    let job = with_tool(build, &format!("resume '{errand}'"));
-    assert_eq!(read(&job, "run/result"), "other\n");
-    assert!(read(&job, "said").contains("stopped"), "{}", read(&job, "said"));
-    assert_eq!(read(&job, "first/result"), "own\n");
+fn the_refusal_names_the_highest_directory_that_was_moved() {
+    let job = legs(
+        r#"mkdir -p all/run all/out; cd all/run; start true; mv $top/all $top/first; resume "echo own >$top/all/out/series""#,
+    );
+    go_on_as_advised(&job, "true", "first/run", "echo own >$top/all/out/series");
+    assert_eq!(read(&job, "first/out/series"), "own\n");
 }
 
 #[test]
-#[should_panic(expected = "cannot be led to the new place")]
-fn known_issue_a_command_loads_its_own_library_after_a_move() {
-    assert_command_follows(LINKED, "./tool >result");
+fn the_refusal_has_a_parent_made_that_has_gone_too() {
+    let job = legs(
+        "mkdir -p all/run; cd all/run; start true; mv $top/all/run $top/first; rmdir $top/all; resume true",
+    );
+    go_on_as_advised(&job, "true", "first", "echo own >$top/all/run/series");
+    assert_eq!(read(&job, "first/series"), "own\n");
+}
+
+/// A run with the program that `build` makes, and another run in its old place.
+fn assert_tool_is_kept_from_the_other_run(build: &str, errand: &str) {
+    let library = r#"echo "char name[] = \"$name\";" | cc -shared -xc - -o physics.so"#;
+    let job = legs(&format!(
+        r#"mkdir run; cd run; name=own; {library}; {build} -o tool; touch a b c; start true
+        cd ..; mv run first; mkdir run; cd run; name=other; {library}; echo other >result; cd ../first; resume '{errand}'"#
+    ));
+    assert!(!job.path("first/result").exists(), "the tool has run, and wrote {}", read(&job, "first/result"));
+    go_on_as_advised(&job, "mv run other", "first", errand);
+    assert_eq!([read(&job, "first/result"), read(&job, "other/result")], ["own\n", "other\n"]);
 }
 
 #[test]
-#[should_panic(expected = "cannot be led to the new place")]
-fn known_issue_a_static_command_follows_a_directory_that_was_moved() {
-    assert_command_follows(STATIC, "./tool");
-}
-
-#[test]
-#[should_panic(expected = "the other run's library was used")]
-fn known_issue_a_command_that_closes_its_library_has_loaded_its_own_after_a_move() {
+fn a_command_that_closes_its_library_loads_none_of_the_run_that_has_taken_the_old_place() {
     let build = r#"echo "void *dlopen(const char *, int), *dlsym(void *, const char *); int dlclose(void *), puts(const char *);
         int main() { void *it = dlopen(\"$top/run/physics.so\", 2); puts(dlsym(it, \"name\")); dlclose(it); }" | cc -xc -"#;
-    let job = with_tool(build, "resume './tool >result'");
-    assert_eq!(read(&job, "first/result"), "own\n", "the other run's library was used");
+    assert_tool_is_kept_from_the_other_run(build, "./tool >result");
 }
 
 #[test]
-fn a_move_is_noted_though_a_link_has_taken_the_old_place() {
+fn a_command_loads_its_own_library_after_a_move() {
+    let build = "echo 'extern char name[]; int puts(const char *); int main() { puts(name); }' | cc -xc - -xnone $top/run/physics.so";
+    assert_tool_is_kept_from_the_other_run(build, "./tool >result");
+}
+
+#[test]
+fn a_static_command_writes_to_its_own_run_after_a_move() {
+    let build = r#"echo "int creat(const char *, int), dprintf(int, const char *, ...);
+        int main() { dprintf(creat(\"$top/run/result\", 0666), \"own%c\", 10); }" | cc -static -xc -"#;
+    assert_tool_is_kept_from_the_other_run(build, "./tool");
+}
+
+#[test]
+fn a_run_that_was_moved_below_its_old_place_is_refused_and_makes_nothing_there() {
     let job = legs(
-        r#"mkdir run; cd run; start true; mv $top/run $top/first; ln -s first $top/run; resume true
+        r#"mkdir study; cd study; start true; mv $top/study $top/aside
+        mkdir $top/study; mv $top/aside $top/study/first; resume "mkdir -p $top/study/plots""#,
+    );
+    assert!(!job.path("study/plots").exists(), "the directory was made in the old place");
+    assert!(read(&job, "said").contains("Move the directory back"), "{}", read(&job, "said"));
+}
+
+#[test]
+fn a_run_that_was_moved_above_its_old_place_goes_on_with_a_link() {
+    let job = legs(
+        r#"mkdir -p study/ocean; cd study/ocean; start true; mv $top/study/ocean $top/aside
+        rmdir $top/study; mv $top/aside $top/study; resume true"#,
+    );
+    go_on_as_advised(&job, "true", "study", "mkdir -p $top/study/ocean/plots");
+    assert!(job.path("study/plots").is_dir());
+}
+
+#[test]
+fn a_resume_is_refused_once_another_run_has_taken_the_place_of_the_link() {
+    let job = legs(
+        r#"mkdir -p run/member; echo true >run/member/errand.0; start true "env -C run/member"
+        mv run first; ln -s first run; cd first/member; resume true
         rm $top/run; mkdir $top/run; resume "echo own >$top/run/series""#,
     );
-    assert!(!job.path("run/series").exists(), "the file was made in the other run");
+    go_on_as_advised(&job, "rmdir run", "first/member", "echo own >$top/run/series");
     assert_eq!(read(&job, "first/series"), "own\n");
 }
 
 #[test]
-fn a_move_is_followed_though_the_ranks_work_far_below_the_directory() {
+fn a_copy_of_a_run_that_was_moved_needs_the_link_too() {
     let job = legs(
-        r#"mkdir -p run/members/0; echo true >run/members/0/errand.0; start true "env -C run/members/0"
-        mv run first; mkdir run; cd first/members/0; resume "echo own >$top/run/series""#,
+        r#"mkdir run; cd run; start true; mv $top/run $top/first; ln -s first $top/run; resume true
+        cd $top; tar cf backup own first; rm -r own first run; tar xf backup; cd first; resume true"#,
+    );
+    go_on_as_advised(&job, "true", "first", "echo own >$top/run/series");
+    assert_eq!(read(&job, "first/series"), "own\n");
+}
+
+#[test]
+fn a_run_that_was_moved_while_it_ran_is_refused_once_another_has_its_place() {
+    let job = legs(
+        r#"mkdir run; cd run; start "mv $top/run $top/first"
+        mkdir $top/run; resume "echo own >$top/run/series""#,
     );
     assert!(!job.path("run/series").exists(), "the file was made in the other run");
+    go_on_as_advised(&job, "rmdir run", "first", "echo own >$top/run/series");
     assert_eq!(read(&job, "first/series"), "own\n");
+}
+
+#[test]
+fn a_run_that_was_moved_after_a_crash_has_its_files_put_back_through_the_link() {
+    let top = tempfile::tempdir().unwrap();
+    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+    fs::create_dir(at("run")).and_then(|()| fs::write(at("run/name"), "own\n")).unwrap();
+    let mut job = Job::run(&format!("{ONE} --cwd {}", at("run").display()), &Program::new("absolute.c", ""));
+    job.wait_for_line("round").regrow("archive job");
+    job.wait_for_growth(at("run/by-command").to_str().unwrap()).cut_all_power();
+    fs::rename(at("run"), at("first")).unwrap();
+    job.assert_refuses("resume job", &format!("ln -sT {} {}", at("first").display(), at("run").display()));
+    std::os::unix::fs::symlink(at("first"), at("run")).unwrap();
+    job.resume("").wait_for_line("round");
+    fs::write(at("first/stop"), "").unwrap();
+    let rounds = job.finish().with_whole_output().stdout.lines().count();
+    for name in ["first/by-rank", "first/by-command"] {
+        assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
+    }
+}
+
+#[test]
+fn a_run_that_was_copied_with_its_job_directory_and_deleted_goes_on_with_a_link() {
+    let job = legs(
+        r#"mkdir run; cd run; ln -s run/own $top/own; leg true run --job own -n 1 -- $program
+        cd $top; cp -a run kept; rm -r run; ln -sfT kept/own own; cd kept; resume true"#,
+    );
+    go_on_as_advised(&job, "true", "kept", "echo own >$top/run/series");
+    assert_eq!(read(&job, "kept/series"), "own\n");
 }
 
 #[test]
@@ -253,22 +222,39 @@ fn a_copy_is_refused_where_it_lies_though_the_ranks_work_below_the_directory() {
 }
 
 #[test]
-fn a_move_within_a_directory_that_was_moved_before_is_followed() {
+fn a_move_that_is_taken_back_needs_no_link() {
     let job = legs(
-        r#"mkdir -p project/run; cd project/run; start true; mv $top/project $top/renamed; resume true
-        mv $top/renamed/run $top/renamed/first; mkdir $top/renamed/run; resume "echo own >$top/project/run/series""#,
+        r#"mkdir -p project/run; cd project/run; start true; mv $top/project $top/renamed; ln -s renamed $top/project
+        $regrow resume $top/own --no-start; rm $top/project; mv $top/renamed $top/project; mkdir -p $top/renamed/run
+        resume "echo own >$top/project/run/series""#,
     );
-    assert!(!job.path("renamed/run/series").exists(), "the file was made in the other run");
-    assert_eq!(read(&job, "renamed/first/series"), "own\n");
+    assert_eq!(read(&job, "project/run/series"), "own\n");
 }
 
 #[test]
-fn a_move_that_is_taken_back_before_the_next_archive_is_forgotten() {
+fn a_user_may_vouch_that_the_program_does_not_use_the_old_path() {
     let job = legs(
-        r#"mkdir -p project/run; cd project/run; start true; mv $top/project $top/renamed
-        $regrow resume $top/own --no-start; mv $top/renamed $top/project; mkdir -p $top/renamed/run
-        resume "echo own >$top/project/run/series""#,
+        r#"mkdir run; cd run; start true; mv $top/run $top/first
+        leg "echo own >series" resume $top/own --accept-wrong-files"#,
     );
-    assert!(!job.path("renamed/run/series").exists(), "the file was made in the other run");
-    assert_eq!(read(&job, "project/run/series"), "own\n");
+    assert!(read(&job, "said").contains("warning: the job knows its directory"));
+    assert_eq!(read(&job, "first/series"), "own\n");
+}
+
+#[test]
+fn a_rank_is_replayed_behind_the_link() {
+    let top = tempfile::tempdir().unwrap();
+    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+    fs::create_dir_all(at("run/out")).unwrap();
+    fs::write(at("run/out/own"), "").unwrap();
+    std::os::unix::fs::symlink(at("run/out"), at("run/link")).unwrap();
+    let options = format!("-n 1 --machines 5 --checkpoint-every 1h --cwd {}", at("run").display());
+    let mut job = Job::run(&options, &Program::new("by_path.c", "link"));
+    job.wait_for_line("ready").stop_with_archive();
+    fs::rename(at("run"), at("first")).unwrap();
+    std::os::unix::fs::symlink("first", at("run")).unwrap();
+    job.resume("").status();
+    job.kill_rank(0).wait_for_recovery();
+    fs::write(at("first/out/stop"), "").unwrap();
+    job.finish();
 }

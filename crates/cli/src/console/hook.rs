@@ -71,11 +71,11 @@ impl Hook {
 }
 
 fn run(hook: &EventHook, job: &JobDir, event: &Event) -> io::Result<()> {
-    let moves = regrow_undo::Undo::in_job(job.path()).moves().map_err(io::Error::other)?;
+    let redirects = regrow_undo::Undo::in_job(job.path()).redirects().map_err(io::Error::other)?;
     let mut shell = Command::new("/bin/sh");
     shell
         .args(["-c", &hook.command])
-        .current_dir(moves.of(&hook.cwd))
+        .current_dir(redirects.of(&hook.cwd))
         .env("REGROW_JOB", std::path::absolute(job.path())?);
     let mut child = shell.stdin(Stdio::piped()).stdout(io::stderr()).spawn()?;
     // It need not read the event.

@@ -35,6 +35,10 @@ fn fill(job: &JobDir, input: &Input) -> Result<()> {
                 job.path().display()
             )
         })?;
+        let directories = job.description().programs.iter().map(|it| it.cwd.as_path());
+        regrow_undo::Undo::in_job(job.path())
+            .note_places(directories)
+            .map_err(|cause| refusal!("{cause}"))?;
     }
     Ok(())
 }

@@ -135,7 +135,8 @@ impl Session<'_> {
     pub(super) fn follow_working_directory(&self) {
         if self.outside.files.has_working_directory() {
             let path = &self.outside.files.table[AT_FDCWD].found.at.path[..];
-            let _ = rustix::process::chdir(crate::undoing::moved::new_place(path).as_deref().unwrap_or(path));
+            let _ =
+                rustix::process::chdir(crate::undoing::redirects::new_place(path).as_deref().unwrap_or(path));
         }
     }
 

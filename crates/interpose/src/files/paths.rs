@@ -218,8 +218,8 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         return None;
     }
     turns::enter(Ask::Path(place.directory, path), |session| {
-        if crate::undoing::moved::is_outdated() {
-            return crate::undoing::moved::FOLLOW_AGAIN;
+        if crate::undoing::redirects::is_outdated() {
+            return crate::undoing::redirects::FOLLOW_AGAIN;
         }
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&show(path));
@@ -233,7 +233,7 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
                 session.refuse_to_leave_stand_in(fd);
             }
         }
-        let arguments = arguments(crate::undoing::moved::as_asked(call), place);
+        let arguments = arguments(call, place);
         let asked = Asked { question: Question::new(call.number, &arguments), fds };
         // Replay asks by the program's names, whichever the files have here.
         let mut aliases = Vec::new();

@@ -5,8 +5,8 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 pub mod calls;
-pub mod moved;
 pub mod others;
+pub mod redirects;
 mod servers;
 pub mod shared_offsets;
 pub mod times;

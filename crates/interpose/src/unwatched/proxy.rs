@@ -10,7 +10,7 @@ use super::tracee::{Descriptor, PAGE, Tracee};
 use crate::files::{flags_of, trail};
 use crate::route::{self, make, place_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
-use crate::undoing::moved::require_same_file;
+use crate::undoing::redirects::require_same_file;
 use Argument::*;
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload};

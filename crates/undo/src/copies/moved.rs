@@ -1,154 +1,154 @@
-//! Ranks find a directory that was moved between two legs by its id. The program may also know it by its old absolute path,
-//! which another run may have taken. So such paths are made to follow it, for the rest of the job.
+//! **A path means what is there now.** Ranks find a directory that has been moved by its id, but the program may know it
+//! by its old path too, which another run may have taken. So a job goes on only while each path that it has known a
+//! directory by leads there. A symbolic link will do.
+//!
+//! An archive has those paths, but for the ones from before a move that a rank has noticed:
 //!
 //! ```text
-//! JOB/undo/moved   each old path, and where it now leads
+//! JOB/undo/places  where the programs were started, and the links that earlier resumes have relied on
 //! JOB/undo/above/  a mark for each directory that has been above an open one, named by its id and its path then
 //! ```
 
 use crate::copies::OpenFile;
-use crate::inputs::SEARCH;
-use crate::recording::found;
+use crate::identity::FileId;
+use crate::inputs::{SEARCH, open_fresh};
 use crate::rollback::past::identify;
-use crate::{Error, Undo, as_path, directory, record, undo_log};
-use rustix::fs::{FileType, Stat};
-use rustix::io::Errno;
+use crate::{Error, Undo, as_path, directory, record, redirects};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::{Component, Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
-const MOVED: &str = "moved";
+const PLACES: &str = "places";
 const ABOVE: &str = "above";
-/// As many as the kernel follows in one path.
-const MOST_LINKS: usize = 40;
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Moves(BTreeMap<Vec<u8>, Vec<u8>>);
-
-fn read<T: serde::de::DeserializeOwned>(path: &Path) -> rustix::io::Result<Option<T>> {
-    regrow_nfs::refresh(path);
-    let Some(status) = found(rustix::fs::stat(path))? else { return Ok(None) };
-    let bytes = undo_log::read_at(directory::open_unnoticed(path)?, 0, status.st_size as u64)?;
-    postcard::from_bytes(&bytes).map(Some).map_err(|_| Errno::BADMSG)
+/// A path that no longer leads to the job's directory.
+pub struct Displaced {
+    pub old: PathBuf,
+    /// Where that is now, if it has been found.
+    pub new: Option<PathBuf>,
 }
 
-/// An absolute path with its first symbolic link or `..` resolved, if it has one.
-fn resolve_once(path: &[u8], with_last: bool) -> Option<Vec<u8>> {
-    let (mut parts, mut start) = (as_path(path).components(), PathBuf::new());
-    loop {
-        let part = parts.next()?;
-        if part == Component::ParentDir {
-            rustix::fs::stat(start.join(part)).ok()?;
-            start.pop();
-            break;
-        } else if !with_last && !path.ends_with(b"/") && parts.clone().next().is_none()
-            || start == Path::new("/proc")
-        {
-            return None;
-        } else if let Ok(target) = rustix::fs::readlink(start.join(part), Vec::new()) {
-            start.push(as_path(target.as_bytes()));
-            break;
-        }
-        start.push(part);
-    }
-    start.extend(parts);
-    Some(ending_like(path, start))
+/// The directory to which a path led when the latest leg began.
+#[derive(Serialize, Deserialize)]
+struct Place {
+    id: FileId,
+    /// Without links. A copy of the directory is known only by this.
+    target: OsString,
 }
 
-fn ending_like(original: &[u8], path: PathBuf) -> Vec<u8> {
-    let mut path = path.into_os_string().into_vec();
-    path.extend(original.last().filter(|&&it| it == b'/'));
-    path
-}
-
-/// Where a directory is, if a link on its file system has taken a place in its path, which had none. A link elsewhere
-/// may only be this computer's way to it.
-fn behind_link(path: &Path) -> Option<PathBuf> {
-    let device = rustix::fs::stat(path).ok()?.st_dev;
-    let is_link = |it: Stat| FileType::from_raw_mode(it.st_mode).is_symlink() && it.st_dev == device;
-    path.ancestors().any(|it| rustix::fs::lstat(it).is_ok_and(is_link)).then(|| path.canonicalize().ok())?
-}
-
-impl Moves {
-    /// `undo` is [`Undo::directory`]. This does not call the C library, and needs a descriptor only if there are any.
-    pub fn read(undo: &[u8]) -> rustix::io::Result<Option<Moves>> {
-        read(&as_path(undo).join(MOVED))
-    }
-
-    /// These moves, and then the `later` ones, whose paths are as these have left them.
-    fn then(&self, later: &Moves) -> Moves {
-        let mut all = later.0.clone();
-        for (from, to) in &self.0 {
-            for (inner, new) in &later.0 {
-                if let Ok(rest) = as_path(inner).strip_prefix(as_path(to)) {
-                    all.insert(ending_like(b"", as_path(from).iter().chain(rest).collect()), new.clone());
-                }
-            }
-        }
-        all.extend(self.0.iter().map(|(from, to)| (from.clone(), later.follow(to).unwrap_or(to.clone()))));
-        all.retain(|from, to| from != to);
-        Moves(all)
-    }
-
-    /// Whether a directory now lies above or below an old place of its own. A part of a path may then be meant for either.
-    pub fn are_nested(&self) -> bool {
-        let mut moves = self.0.iter().map(|(from, to)| (as_path(from), as_path(to)));
-        moves.any(|(from, to)| from.starts_with(to) || to.starts_with(from))
-    }
-
-    /// Where `path` leads.
-    pub fn of(&self, path: &Path) -> PathBuf {
-        self.follow(path.as_os_str().as_bytes()).map_or_else(|| path.into(), |it| as_path(&it).into())
-    }
-
-    /// The same, if that is elsewhere.
-    pub fn follow(&self, path: &[u8]) -> Option<Vec<u8>> {
-        let (from, to) = self.0.iter().rfind(|(from, _)| as_path(path).starts_with(as_path(from)))?;
-        // A directory may have been moved below an old path, and the program may know its new one too.
-        if self.0.values().any(|new| new.len() > from.len() && as_path(path).starts_with(as_path(new))) {
-            return None;
-        }
-        let rest = as_path(path).strip_prefix(as_path(from)).ok()?;
-        Some(ending_like(path, as_path(to).iter().chain(rest).collect()))
-    }
-
-    /// The same, for a path that may reach an old one through symbolic links. One in its last part counts only `with_last`.
-    pub fn follow_through_links(&self, path: &[u8], with_last: bool) -> Option<Vec<u8>> {
-        let (mut spelling, mut moved) = (Some(path.to_vec()), None);
-        for _ in 0..MOST_LINKS {
-            let Some(path) = spelling else { break };
-            // A link within the directory may have its old path too.
-            let followed = self.follow(&path);
-            spelling = resolve_once(followed.as_ref().unwrap_or(&path), with_last);
-            moved = followed.or(moved);
-        }
-        moved
-    }
-
-    /// Where the file is that `path` names.
-    pub fn through_links(&self, path: &Path) -> PathBuf {
-        let moved =
-            (!self.0.is_empty()).then(|| self.follow_through_links(path.as_os_str().as_bytes(), true));
-        moved.flatten().map_or_else(|| path.into(), |it| as_path(&it).into())
-    }
+fn id_at(path: &Path) -> Option<FileId> {
+    FileId::of(open_fresh(path, rustix::fs::OFlags::PATH)?.as_fd()).ok()
 }
 
 impl Undo {
-    pub fn moves(&self) -> Result<Moves, Error> {
-        let read = Moves::read(self.directory.as_os_str().as_bytes());
-        Ok(read.map_err(Error::io("read", self.directory.join(MOVED)))?.unwrap_or_default())
+    /// The highest directory that is not where the job would seek it. `files` are those of archive `cut`, and the job
+    /// directory was at `home`. If they `are_copies`, whatever has a directory's path stands for it.
+    pub fn first_displaced(
+        &self,
+        cut: u64,
+        files: &[OpenFile],
+        are_copies: bool,
+        home: Option<&Path>,
+    ) -> Result<Option<Displaced>, Error> {
+        let known = if are_copies { files.to_vec() } else { self.as_taken_up(cut, files)?[0].clone() };
+        let directories = self.directories_among(&known);
+        let is_in_place = |path: &Path, directory| match are_copies {
+            true => id_at(path).is_some(),
+            false => self.is_at(directory, path),
+        };
+        let astray = Vec::from_iter(directories.iter().filter(|(path, it)| !is_in_place(path, it)));
+        let past = if are_copies || astray.is_empty() { None } else { self.past_at(cut)? };
+        for (old, directory) in astray {
+            // What the job has renamed or removed since is put back.
+            let is_changed = |path: &Path| {
+                past.as_ref().is_some_and(|past| past.names.contains_key(path.as_os_str().as_bytes()))
+            };
+            if old.ancestors().any(is_changed) {
+                continue;
+            }
+            // A daemon makes a directory for temporary files again, and another computer's own disk cannot be seen.
+            let is_needed = !self.is_temporary(old) && !directory.is_on_own_disk;
+            let search = || self.search_for(old, directory, SEARCH, |it| self.is_at(directory, it));
+            let new = match are_copies {
+                true => home.and_then(|home| self.copy_beside_job(old, home)),
+                false => search(),
+            };
+            match new {
+                Some(new) => return self.whole_move(old, &new).map(Some),
+                None if is_needed => return Ok(Some(Displaced { old: old.clone(), new: None })),
+                None => {}
+            }
+        }
+        self.first_place_left(directories.keys(), are_copies)
     }
 
-    fn store_moves(&self, moves: &Moves) -> Result<(), Error> {
-        self.replace(MOVED, &postcard::to_stdvec(moves).expect("a Vec has room"))
+    /// The same among the places that no archive need have. Only a move of what is `in_use`, or above that, counts.
+    fn first_place_left<'a>(
+        &'a self,
+        in_use: impl Iterator<Item = &'a PathBuf>,
+        are_copies: bool,
+    ) -> Result<Option<Displaced>, Error> {
+        let in_use = Vec::from_iter(in_use.chain([&self.job]).flat_map(|it| it.canonicalize()));
+        let in_use = BTreeSet::from_iter(in_use.iter().flat_map(|it| it.ancestors()));
+        for (old, place) in self.places()? {
+            let (old, target) = (Path::new(&old), Path::new(&place.target));
+            let is_it = |path: &Path| id_at(path).is_some_and(|now| self.stands_for(now, place.id));
+            let new = match are_copies {
+                _ if is_it(old) => None,
+                true => id_at(target).filter(|&it| Some(it) != id_at(old)).map(|_| target),
+                false => in_use.iter().copied().find(|it| is_it(it)),
+            };
+            if let Some(new) = new {
+                return self.whole_move(old, new).map(Some);
+            }
+        }
+        Ok(None)
     }
 
-    /// Has paths lead elsewhere, as if the directory had been moved.
-    pub fn redirect(&self, from: &Path, to: &Path) -> Result<(), Error> {
-        let (mut moves, [from, to]) = (self.moves()?, [from, to].map(|it| it.as_os_str().as_bytes().into()));
-        moves.0.insert(from, to);
-        self.store_moves(&moves)
+    /// By their paths, as far as this computer can tell.
+    fn directories_among<'a>(&self, files: &'a [OpenFile]) -> BTreeMap<PathBuf, &'a OpenFile> {
+        let is_seen = |it: &&OpenFile| !(it.is_on_own_disk && self.goes_on_remotely);
+        let directories = files.iter().filter(|it| it.is_directory_outside_job()).filter(is_seen);
+        directories.map(|it| (as_path(&it.path).to_owned(), it)).collect()
+    }
+
+    fn is_temporary(&self, path: &Path) -> bool {
+        let around = self.places.iter().filter(|(place, _)| path.starts_with(place));
+        around.max_by_key(|(place, is_cwd)| (place.components().count(), is_cwd)).is_some_and(|it| !it.1)
+    }
+
+    /// What lies to the job directory as `path` lay to its `home`.
+    fn copy_beside_job(&self, path: &Path, home: &Path) -> Option<PathBuf> {
+        let (both, job) = (path.ancestors().find(|it| home.starts_with(it))?, self.job.canonicalize().ok()?);
+        let top = job.ancestors().nth(home.strip_prefix(both).ok()?.iter().count())?;
+        Some(PathBuf::from_iter(top.iter().chain(path.strip_prefix(both).ok()?))).filter(|it| it.is_dir())
+    }
+
+    fn places(&self) -> Result<BTreeMap<OsString, Place>, Error> {
+        let path = self.directory.join(PLACES);
+        Ok(redirects::decode(&path).map_err(Error::io("read", &path))?.unwrap_or_default())
+    }
+
+    /// Call as a leg begins. Each of these `paths`, and of those noted before, must go on leading to what it does now.
+    pub fn note_places<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> Result<(), Error> {
+        let mut places = self.places()?;
+        for path in BTreeSet::from_iter(places.keys().cloned().chain(paths.map(Into::into))) {
+            if let (Some(id), Ok(target)) = (id_at(path.as_ref()), Path::new(&path).canonicalize()) {
+                places.insert(path, Place { id, target: target.into() });
+            }
+        }
+        directory::make(&self.directory).map_err(Error::io("create", &self.directory))?;
+        self.replace(PLACES, &postcard::to_stdvec(&places).expect("a Vec has room"))
+    }
+
+    /// Call once the files are back. The next archive will have the paths behind the links.
+    pub fn note_links(&self, files: &[OpenFile]) -> Result<(), Error> {
+        let directories = self.directories_among(files);
+        let above = BTreeSet::from_iter(directories.keys().flat_map(|it| it.ancestors()));
+        self.note_places(above.into_iter().filter(|it| regrow_nfs::read_link(it).is_ok()))
     }
 
     /// The mark which says that the directory now at `present` has been at `path`.
@@ -178,73 +178,14 @@ impl Undo {
     }
 
     /// The highest directory that has moved, if `from` is now at `to`.
-    fn whole_move<'a>(&self, mut from: &'a Path, mut to: &'a Path) -> Result<[&'a [u8]; 2], Error> {
+    fn whole_move<'a>(&self, mut from: &'a Path, mut to: &'a Path) -> Result<Displaced, Error> {
         while let Some((old, new)) = from.parent().zip(to.parent())
-            && old != new
+            && id_at(old) != id_at(new)
             && from.file_name() == to.file_name()
             && self.has_been_at(new, old)?
         {
             (from, to) = (old, new);
         }
-        Ok([from, to].map(|it| it.as_os_str().as_bytes()))
-    }
-
-    /// Call once the files are back. Gives each directory among `files` that has been moved since `cut`, or since an earlier
-    /// resume from there, from where and to where.
-    pub fn note_moves(&self, cut: u64, files: &[OpenFile]) -> Result<Vec<[PathBuf; 2]>, Error> {
-        let earlier = self.moves()?;
-        let ([known, _], mut new) = (self.as_taken_up(cut, files)?, Moves::default());
-        let directories = known
-            .iter()
-            .filter(|it| it.is_directory_outside_job() && !(it.is_on_own_disk && self.goes_on_remotely));
-        for (from, directory) in
-            BTreeMap::from_iter(directories.map(|it| (earlier.of(as_path(&it.path)), it)))
-        {
-            let is_it = |path: &Path| self.is_at(directory, path);
-            let expected = new.of(&from);
-            let to = if is_it(&expected) {
-                behind_link(&expected)
-            } else {
-                let at_cut = Some(as_path(&directory.path).to_owned()).filter(|it| is_it(it));
-                at_cut.or_else(|| self.search_for(&from, directory, SEARCH, is_it))
-            };
-            if let Some(to) = to {
-                self.note_directories_above(&to)?;
-                let [from, to] = self.whole_move(&from, &to)?;
-                new.0.insert(from.into(), to.into());
-            }
-        }
-        if !new.0.is_empty() {
-            self.store_moves(&earlier.then(&new))?;
-        }
-        Ok(new.0.iter().map(|(from, to)| [from, to].map(|it| as_path(it).into())).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn old_and_new_paths_both_lead_to_a_directory_that_was_moved_up_or_down() {
-        for (from, to) in [("/bay", "/bay/first"), ("/bay/first", "/bay"), ("/bay", "/bay2")] {
-            let moves = Moves([(from.into(), to.into())].into());
-            for top in [from, to] {
-                assert_eq!(moves.of(&Path::new(top).join("log")), Path::new(to).join("log"));
-            }
-        }
-    }
-
-    #[test]
-    fn every_path_that_a_directory_has_had_leads_to_it_after_several_moves() {
-        let one = |from: &str, to: &str| Moves([(from.into(), to.into())].into());
-        let moves = one("/project", "/renamed").then(&one("/renamed/run", "/renamed/first"));
-        for old in ["/project/run/log", "/renamed/run/log", "/project/first/log"] {
-            assert_eq!(moves.of(old.as_ref()), Path::new("/renamed/first/log"));
-        }
-        let back = moves.then(&one("/renamed", "/project"));
-        for old in ["/project/run/log", "/renamed/run/log", "/renamed/first/log", "/project/first/log"] {
-            assert_eq!(back.of(old.as_ref()), Path::new("/project/first/log"));
-        }
+        Ok(Displaced { old: from.into(), new: Some(to.into()) })
     }
 }

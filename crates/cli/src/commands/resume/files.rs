@@ -1,5 +1,7 @@
 //! The program's files: whether they can be as at the archive again, and making them so.
 
+mod moved;
+
 use super::choice::Choice;
 use crate::contact::address;
 use crate::words::{Result, refusal, say};
@@ -45,6 +47,10 @@ impl Files {
         let undo = undo.going_on_remotely(are_remote(hosts)).alive_at(job.last_heartbeat());
         let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
         let refused = |cause| refusal!("{cause}");
+        let require_places = |are_copies| {
+            let displaced = undo.first_displaced(cut, &open, are_copies, home.as_deref()).map_err(refused)?;
+            displaced.map_or(Ok(()), |it| moved::refuse(&it, on_doubt))
+        };
         if is_copy || undo.has_copied_files(cut, &open, since, on_doubt).map_err(refused)? {
             let is_taken =
                 |home: &&PathBuf| JobDir::open(home).is_ok_and(|there| there.description().id != *id);
@@ -66,9 +72,11 @@ impl Files {
                     path.display()
                 ));
             }
+            require_places(true)?;
             let copy = Some(undo.check_copy(cut, &open, since, on_doubt).map_err(refused)?);
             return Files { undo, id: *id, cut, on_doubt, open, copy }.unless_ahead(choice);
         }
+        require_places(false)?;
         undo.check_original(cut, &open, since, on_doubt).map_err(refused)?;
         Files { undo, id: *id, cut, on_doubt, open, copy: None }.unless_ahead(choice)
     }
@@ -102,10 +110,7 @@ impl Files {
                 .and_then(|report| self.undo.take_up_late_copies(self.cut, &self.open).map(|()| report)),
         };
         report.map_err(|cause| refusal!("{cause}"))?.lines().iter().for_each(say);
-        let moves = self.undo.note_moves(self.cut, &self.open).map_err(|cause| refusal!("{cause}"))?;
-        for [from, to] in moves.iter().map(|it| it.each_ref().map(|it| it.display())) {
-            say(format_args!("{from} has been moved to {to}, so the job's paths to it now lead there"));
-        }
+        self.undo.note_links(&self.open).map_err(|cause| refusal!("{cause}"))?;
         self.undo.stamp(self.id, &self.open).map_err(|cause| refusal!("{cause}"))?;
         self.undo.renew_token().map_err(|cause| {
             refusal!(

@@ -18,7 +18,7 @@ pub fn replace_unmakeable(job: &JobDir, files: &Files) -> Result<()> {
     let named =
         BTreeMap::from_iter(description.programs.iter().flat_map(|it| description.temporary_directories(it)));
     for (path, _) in named.iter().filter(|(path, mark)| regrow_nfs::exists(mark) && !can_be_had(path)) {
-        let redirected = files.undo.moves().map_err(|cause| refusal!("{cause}"))?.of(path);
+        let redirected = files.undo.redirects().map_err(|cause| refusal!("{cause}"))?.of(path);
         if redirected.is_dir() {
             continue;
         }
