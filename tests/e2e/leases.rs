@@ -55,6 +55,21 @@ fn a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again() {
 }
 
 #[test]
+fn a_command_clones_no_range_of_a_file_without_a_lease() {
+    let mut job =
+        Job::run("-n 1 --checkpoint-every 1h --failure-timeout 5m", &Program::new("paused.c", "clone"));
+    let (command, _) = freezer(&mut job, "before");
+    let has_returned = || command.read("comm").trim() == "returned";
+    let daemon = pause_daemon(&mut job);
+    sleep(PAUSE);
+    let is_early = job.tell("go").comes_within(2, |_| has_returned());
+    daemon.signal(Signal::CONT);
+    assert!(!is_early, "the call was made after the lease had ended");
+    job.wait("the call", |_| has_returned().then_some(()));
+    job.stop();
+}
+
+#[test]
 fn a_process_that_is_about_to_remove_the_record_of_its_lock_looks_at_its_lease_again() {
     let mut job =
         Job::run("-n 1 --checkpoint-every 1h --failure-timeout 5m", &Program::new("paused.c", "unlock"));

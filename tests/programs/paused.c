@@ -2,7 +2,9 @@
  * id of the process that will write in `ready`. It ends when there is a file called `stop`. */
 #include "testing.h"
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -26,9 +28,23 @@ static void write_line(int flags, int again) {
     REQUIRE(close(log) == 0, "the log cannot be closed");
 }
 
+/* Few file systems can, so the process's name shows that the call has returned. The first call raises a fence. */
+static void clone_range(void) {
+    int log = open("log", O_CREAT | O_RDWR, 0644);
+    struct file_clone_range range = {.src_fd = log};
+    ioctl(log, FICLONERANGE, &range);
+    gate();
+    ioctl(log, FICLONERANGE, &range);
+    prctl(PR_SET_NAME, "returned");
+    await("stop");
+    _exit(0);
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|child|request|unlock");
-    if (!strcmp(argv[1], "request")) {
+    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|child|request|unlock|clone");
+    if (!strcmp(argv[1], "clone")) {
+        if (fork() == 0) clone_range();
+    } else if (!strcmp(argv[1], "request")) {
         mkdir("queue", 0755);
         gate();
         REQUIRE(mkdir("queue/line", 0755) == 0, "the request cannot be made");

@@ -14,7 +14,8 @@ use super::claims::{Action, Claim, EVERYTHING, Log};
 use super::location::{Location, path_of};
 use super::names::Name;
 use super::table::Inode;
-use super::{Place, bytes_written_by, flags_of, parts, second_place};
+use super::{Place, bytes_written_by, parts, second_place};
+use crate::changes::{self, ByPath};
 use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::{changed_through_descriptor, is_writable};
 use libc::*;
@@ -98,26 +99,20 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
     let if_absent = |name: Name| name.file.is_none().then(|| name.claim(Action::MakeName));
     let if_present = |name: &Name| name.file.map(|_| name.claim(Action::RemoveName));
     let edit = || Edit::of(call, Some(place)).map(|edit| edit.map(|edit| edit.claim));
-    let claims = match (call.number, flags_of(call, place), second_place(call)) {
-        (_, Some(flags), _) => {
+    let claims = match changes::by_path(call, place) {
+        None => Vec::new(),
+        Some(ByPath::Open(flags)) => {
             let made =
                 (flags & O_CREAT != 0).then(|| created(call, place, flags)).transpose()?.and_then(if_absent);
             vec![made, (flags & O_TRUNC != 0).then(edit).transpose()?.flatten()]
         }
-        (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
-            let (from, to) = (name(place)?, name(to)?);
+        Some(ByPath::Move) => {
+            let (from, to) = (name(place)?, name(second_place(call).expect("a move has two paths"))?);
             vec![if_present(&from), if_present(&to), Some(to.claim(Action::MakeName))]
         }
-        (SYS_unlink | SYS_unlinkat | SYS_rmdir, ..) => vec![if_present(&name(place)?)],
-        (SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat, ..)
-        | (SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat, ..) => vec![if_absent(name(place)?)],
-        (
-            SYS_truncate | SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_lchown | SYS_fchownat,
-            ..,
-        )
-        | (SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat, ..)
-        | (SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr, ..) => vec![edit()?],
-        _ => Vec::new(),
+        Some(ByPath::Remove) => vec![if_present(&name(place)?)],
+        Some(ByPath::Make | ByPath::Link) => vec![if_absent(name(place)?)],
+        Some(ByPath::Length | ByPath::Access | ByPath::ExtendedAttribute | ByPath::Times) => vec![edit()?],
     };
     Ok(claims.into_iter().flatten().collect())
 }
@@ -154,11 +149,8 @@ fn shareable(fd: RawFd) -> Option<Inode> {
 }
 
 fn claim_by_descriptor(call: Syscall) -> Result<()> {
-    if matches!(
-        call.number,
-        SYS_ftruncate | SYS_fallocate | SYS_fchmod | SYS_fchown | SYS_fsetxattr | SYS_fremovexattr
-    ) {
-        let is_resize = matches!(call.number, SYS_ftruncate | SYS_fallocate);
+    let is_resize = matches!(call.number, SYS_ftruncate | SYS_fallocate);
+    if is_resize || changes::sets_attribute(call) {
         let edit = (call.int(0) >= 0 && (!is_resize || is_writable(call.int(0))))
             .then(|| Edit::of(call, None))
             .transpose()?

@@ -94,7 +94,7 @@ pub use lending::{Lent, sync_for_others};
 pub use location::{path_of, reopen};
 pub use mapping::has_file;
 pub use mapping::{before_remapping, shared_file_at};
-pub use open::{flags_of, open_descriptors, without_openat2};
+pub use open::{flags_of, is_change as opens_for_change, open_descriptors, without_openat2};
 pub use own_disk::{forget_host, this_host};
 pub use paths::{
     Place, descriptor_named, expect_replay, is_in_system, note_beginning_of_replay, on_path, second_place,

@@ -151,7 +151,7 @@ pub(super) fn filled_by(call: Syscall, place: Place) -> Option<Filled> {
 }
 
 fn is_change(call: Syscall, place: Place) -> bool {
-    open::flags_of(call, place).map_or(filled_by(call, place).is_none(), open::is_change)
+    call.number == SYS_chdir || crate::changes::by_path(call, place).is_some()
 }
 
 pub(super) fn is_recorded_change(call: Syscall, place: Place) -> bool {

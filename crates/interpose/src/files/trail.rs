@@ -39,10 +39,6 @@ use std::os::fd::{AsFd, BorrowedFd};
 use tape::{Tape, Word};
 
 const PIPEFS_MAGIC: i64 = 0x5049_5045;
-const FS_IOC_FIEMAP: Ioctl = 0xc020_660b;
-/// These ask about a terminal, a pipe or a file's holes, or concern only the descriptor.
-const HARMLESS_REQUESTS: [Ioctl; 9] =
-    [FS_IOC_FIEMAP, TCGETS, TCGETS2, TIOCGWINSZ, TIOCGPGRP, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX];
 
 /// Begins the trail `id`, which follows the calls of `family`. It takes the place of any other.
 ///
@@ -136,7 +132,7 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
         SYS_connect | SYS_bind if is_server(call.args[1], call.args[2]) => return lasts("used a socket"),
         SYS_sendto if is_server(call.args[4], call.args[5]) => return lasts("used a socket"),
         SYS_sendmsg | SYS_sendmmsg if call.input(1).is_some_and(has_server) => return lasts("used a socket"),
-        SYS_ioctl if !HARMLESS_REQUESTS.contains(&(call.args[1] as u32).into()) => {
+        SYS_ioctl if !crate::changes::is_harmless_request(call) => {
             return lasts("made a call whose effects cannot be seen");
         }
         SYS_execve => return Ok(None),

@@ -6,9 +6,10 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::{is_outage, outage_of, waited_in_vain};
+use crate::changes::{self, ByPath};
 use crate::files::nfs;
 use crate::files::pinned::start_of_last;
-use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, second_place, show};
+use crate::files::{Place, descriptor_named, is_lock_call, path_of, second_place, show};
 use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::undoing::others;
@@ -62,16 +63,13 @@ fn is_file(fd: RawFd) -> bool {
 }
 
 fn classify_name(call: Syscall, place: Place) -> Remedy {
-    match call.number {
-        _ if let Some(flags) = flags_of(call, place) => match flags {
-            _ if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Remedy::Halt,
-            _ if flags & (O_ACCMODE | O_CREAT | O_TRUNC) == 0 => Remedy::LookAgain,
-            _ => Remedy::ChangeAgain,
-        },
-        SYS_truncate | SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_lchown | SYS_fchownat
-        | SYS_utime | SYS_utimes | SYS_futimesat | SYS_utimensat => Remedy::ChangeAgain,
-        _ if script::may_change(call, Some(place)) => Remedy::Halt,
-        _ => Remedy::LookAgain,
+    match changes::by_path(call, place) {
+        None => Remedy::LookAgain,
+        Some(ByPath::Open(flags)) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Remedy::Halt,
+        Some(ByPath::Open(_) | ByPath::Length | ByPath::Access | ByPath::Times) => Remedy::ChangeAgain,
+        Some(ByPath::Make | ByPath::Link | ByPath::Remove | ByPath::Move | ByPath::ExtendedAttribute) => {
+            Remedy::Halt
+        }
     }
 }
 
@@ -98,11 +96,11 @@ fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
             (first, Remedy::ChangeAgain)
         }
         SYS_close if is_synced(first) || !flags(first).intersects(OFlags::ACCMODE) => (first, Remedy::Ignore),
-        SYS_close | SYS_fsync | SYS_fdatasync | SYS_ftruncate | SYS_fallocate | SYS_fsetxattr
-        | SYS_fremovexattr => (first, Remedy::Halt),
+        SYS_close | SYS_fsync | SYS_fdatasync => (first, Remedy::Halt),
+        SYS_ioctl if matches!(changes::request(call), FICLONE | FICLONERANGE) => (first, Remedy::ChangeAgain),
         SYS_fcntl if call.int(1) == F_SETFL => (first, Remedy::LookAgain),
         _ if is_lock_call(call) => (first, Remedy::LookAgain),
-        _ => return None,
+        _ => (changes::through_descriptor(call)?, Remedy::Halt),
     };
     is_file(fd).then_some((fd, remedy))
 }

@@ -1,6 +1,7 @@
-//! Tells whether a call may change a file.
+//! Tells whether a call may make a [change](crate::changes) that another process can notice.
 
-use crate::files::{Place, flags_of, path_of};
+use crate::changes::{self, ByPath};
+use crate::files::{Place, path_of};
 use crate::outage::others::look_before;
 use crate::syscall::{Syscall, borrow};
 use crate::unwatched::cannot_be_watched;
@@ -10,32 +11,19 @@ use std::os::fd::RawFd;
 
 /// Whatever the files hold.
 pub fn may_change(call: Syscall, place: Option<Place>) -> bool {
-    let is_named = |argument| named_file(call.int(argument)).is_some();
-    let has_file = || place.is_none_or(|place| is_a_file(call.path(place.argument)));
-    match call.number {
-        SYS_open | SYS_openat | SYS_creat => {
-            let flags = place.and_then(|place| flags_of(call, place));
-            flags.is_none_or(|flags| flags & (O_ACCMODE | O_CREAT | O_TRUNC) != 0) && has_file()
+    match (call.number, place) {
+        (_, Some(place)) => match changes::by_path(call, place) {
+            Some(ByPath::Open(_)) => is_a_file(call.path(place.argument)),
+            change => change.is_some(),
+        },
+        _ if let Some(fd) = changes::through_descriptor(call) => {
+            changes::sets_attribute(call) || named_file(fd).is_some()
         }
-        SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_link | SYS_linkat | SYS_symlink
-        | SYS_symlinkat | SYS_unlink | SYS_unlinkat | SYS_rmdir | SYS_rename | SYS_renameat
-        | SYS_renameat2 | SYS_truncate | SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_fchmodat2
-        | SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat | SYS_utime | SYS_utimes | SYS_futimesat
-        | SYS_utimensat | SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr | SYS_removexattr
-        | SYS_lremovexattr | SYS_fremovexattr | SYS_openat2 | SYS_execveat => true,
-        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate
-        | SYS_fallocate | SYS_sendfile => is_named(0),
-        SYS_copy_file_range | SYS_splice => is_named(2),
-        SYS_ioctl => call.args[1] as u64 == FICLONE,
-        SYS_mmap => is_shared_and_writable(call) && is_named(4),
-        SYS_execve => cannot_be_watched(call),
+        (SYS_openat2 | SYS_execveat, _) => true,
+        (SYS_execve, _) => cannot_be_watched(call),
         // Others may act on seeing a lock.
-        _ => crate::files::is_lock_call(call),
+        _ => crate::files::is_lock_call(call) || crate::files::sockets::bound_path(call).is_some(),
     }
-}
-
-fn is_shared_and_writable(mmap: Syscall) -> bool {
-    mmap.int(2) & PROT_WRITE != 0 && mmap.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED
 }
 
 /// Python's caches are no part of any result.

@@ -1,6 +1,7 @@
 //! What each system call is about to do to files, in the recorder's terms.
 
-use crate::files::{Place, flags_of, parts};
+use crate::changes::{self, ByPath, request};
+use crate::files::{Place, parts};
 use crate::syscall::{Syscall, borrow};
 use libc::*;
 use regrow_undo::{Access, At, Length, Move, UndoRecorder};
@@ -65,7 +66,8 @@ fn length_after(call: Syscall, range: Range<u64>) -> Length {
             Length::AtLeast(argument(2).saturating_add(argument(3)))
         }
         SYS_fallocate | SYS_mmap => Length::Same,
-        SYS_ioctl if argument(1) == FICLONE => Length::AtLeast(left_in(call.int(2), Some(0))),
+        SYS_ioctl if request(call) == FICLONE => Length::AtLeast(left_in(call.int(2), Some(0))),
+        SYS_ioctl if request(call) != FICLONERANGE => Length::Same,
         SYS_ioctl => call.input::<[u64; 4]>(2).map_or(Length::Same, |[from, at, _, to]| {
             Length::AtLeast(to.saturating_add(left_in(from as RawFd, Some(at))))
         }),
@@ -90,33 +92,28 @@ fn left_in(fd: RawFd, at: Option<u64>) -> u64 {
 
 /// Which file the call changes, and which of its bytes. An append has none.
 pub fn changed_through_descriptor(call: Syscall) -> Option<(RawFd, Range<u64>)> {
-    let argument = |index: usize| call.args[index] as u64;
+    let (fd, argument) = (changes::through_descriptor(call)?, |index: usize| call.args[index] as u64);
     let total = || parts(call).map(|part| part.len() as u64).sum();
-    let (index, range) = match call.number {
-        SYS_write => (0, written(call.int(0), None, argument(2), 0)),
-        SYS_pwrite64 => (0, written(call.int(0), Some(argument(3)), argument(2), 0)),
-        SYS_writev => (0, written(call.int(0), None, total(), 0)),
-        SYS_pwritev => (0, written(call.int(0), Some(argument(3)), total(), 0)),
-        SYS_pwritev2 => {
-            (0, written(call.int(0), Some(argument(3)).filter(|&at| at != u64::MAX), total(), call.int(5)))
-        }
-        SYS_sendfile => (0, written(call.int(0), None, argument(3), 0)),
-        SYS_copy_file_range | SYS_splice => (2, written(call.int(2), call.input(3), argument(4), 0)),
-        SYS_ftruncate => (0, argument(1)..u64::MAX),
-        SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => (0, NO_BYTES),
+    let range = match call.number {
+        _ if changes::sets_attribute(call) => NO_BYTES,
+        SYS_write => written(fd, None, argument(2), 0),
+        SYS_pwrite64 => written(fd, Some(argument(3)), argument(2), 0),
+        SYS_writev => written(fd, None, total(), 0),
+        SYS_pwritev => written(fd, Some(argument(3)), total(), 0),
+        SYS_pwritev2 => written(fd, Some(argument(3)).filter(|&at| at != u64::MAX), total(), call.int(5)),
+        SYS_sendfile => written(fd, None, argument(3), 0),
+        SYS_copy_file_range | SYS_splice => written(fd, call.input(3), argument(4), 0),
+        SYS_ftruncate => argument(1)..u64::MAX,
+        SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => NO_BYTES,
         SYS_fallocate if call.int(1) & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE) != 0 => {
-            (0, argument(2)..argument(2).saturating_add(argument(3)))
+            argument(2)..argument(2).saturating_add(argument(3))
         }
-        SYS_fallocate => (0, argument(2)..u64::MAX),
-        SYS_ioctl if matches!(argument(1), FICLONE | FICLONERANGE) => (0, 0..u64::MAX),
-        SYS_fchmod | SYS_fchown | SYS_fsetxattr | SYS_fremovexattr => (0, NO_BYTES),
+        SYS_fallocate => argument(2)..u64::MAX,
         // What is stored there passes no system call, so all of it is kept now.
-        SYS_mmap if call.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED && is_writable(call.int(4)) => {
-            (4, argument(5)..argument(5).saturating_add(argument(1)))
-        }
-        _ => return None,
+        SYS_mmap => argument(5)..argument(5).saturating_add(argument(1)),
+        _ => 0..u64::MAX,
     };
-    (call.int(index) >= 0).then_some((call.int(index), range))
+    Some((fd, range))
 }
 
 fn flags(fd: RawFd) -> OFlags {
@@ -129,7 +126,7 @@ pub fn is_writable(fd: RawFd) -> bool {
 
 /// `how` is the flags of `pwritev2`, which overrule those of the descriptor.
 fn written(fd: RawFd, at: Option<u64>, len: u64, how: i32) -> Range<u64> {
-    if fd < 0 || how & RWF_APPEND != 0 || how & RWF_NOAPPEND == 0 && flags(fd).contains(OFlags::APPEND) {
+    if how & RWF_APPEND != 0 || how & RWF_NOAPPEND == 0 && flags(fd).contains(OFlags::APPEND) {
         return NO_BYTES;
     }
     let start = at.unwrap_or_else(|| rustix::fs::tell(borrow(fd)).unwrap_or(0));
@@ -140,7 +137,8 @@ fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Re
     let at =
         |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
     let path = at(place.directory, place.argument);
-    if let Some(flags) = flags_of(call, place) {
+    let Some(change) = changes::by_path(call, place) else { return Ok(()) };
+    if let ByPath::Open(flags) = change {
         if flags & O_CREAT != 0 {
             recorder.before_creating(path)?;
         }
@@ -157,26 +155,22 @@ fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Re
     if let Some((access, value)) = access_changed_by(call) {
         return recorder.before_granting(path, follows, access, value);
     }
-    match call.number {
-        SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => {
-            recorder.before_making(path)
-        }
-        SYS_link => recorder.before_linking(at(AT_FDCWD, 0), path),
-        SYS_linkat => recorder.before_linking(at(call.int(0), 1), path),
-        SYS_unlink | SYS_unlinkat | SYS_rmdir => recorder.before_removing(path),
-        SYS_rename => recorder.before_moving(path, at(AT_FDCWD, 1), Move::Replacing),
-        SYS_renameat => recorder.before_moving(path, at(call.int(2), 3), Move::Replacing),
-        SYS_renameat2 => {
-            let how = match call.args[4] as u32 {
-                RENAME_EXCHANGE => Move::Exchanging,
-                RENAME_NOREPLACE => Move::NotReplacing,
+    match (change, call.number) {
+        (ByPath::Make, _) => recorder.before_making(path),
+        (ByPath::Link, SYS_link) => recorder.before_linking(at(AT_FDCWD, 0), path),
+        (ByPath::Link, _) => recorder.before_linking(at(call.int(0), 1), path),
+        (ByPath::Remove, _) => recorder.before_removing(path),
+        (ByPath::Move, SYS_rename) => recorder.before_moving(path, at(AT_FDCWD, 1), Move::Replacing),
+        (ByPath::Move, number) => {
+            let how = match (number, call.args[4] as u32) {
+                (SYS_renameat2, RENAME_EXCHANGE) => Move::Exchanging,
+                (SYS_renameat2, RENAME_NOREPLACE) => Move::NotReplacing,
                 _ => Move::Replacing,
             };
             recorder.before_moving(path, at(call.int(2), 3), how)
         }
-        SYS_truncate => recorder.before_writing_at(path, call.args[1] as u64..u64::MAX),
+        (ByPath::Length, _) => recorder.before_writing_at(path, call.args[1] as u64..u64::MAX),
         _ if !follows => recorder.before_touching(path),
-        SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => recorder.before_writing_at(path, NO_BYTES),
-        _ => Ok(()),
+        _ => recorder.before_writing_at(path, NO_BYTES),
     }
 }
