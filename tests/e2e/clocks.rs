@@ -1,7 +1,8 @@
 //! Clocks, random numbers, pids and addresses. The programs send these on, so a replay that got others would halt.
 
-use regrow_tests::{Job, Program, shared_library};
+use regrow_tests::{Job, Program, repository, shared_library, succeed};
 use std::fs;
+use std::process::Command;
 
 const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
 
@@ -203,6 +204,8 @@ fn a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next() {
     Job::run("-n 2 --machines 3 -k 2", &Program::new("steady_clocks.c", "beside")).finish().assert_passed();
 }
 
+const MORE_WORK: &str = "more work in a parallel region";
+
 #[test]
 fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
     for readings in ["few", "thousands", "many"] {
@@ -215,6 +218,32 @@ fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region_of_a_runtime_
     replay_team_timers("team_timers_of_llvm.c", "few");
 }
 
+fn assert_hybrid_model_has_no_doubt(model: &Program) {
+    for interval in ["1h", "1s"] {
+        let mut job =
+            Job::run(&format!("-n 2 --machines 3 --spares 1 -k 2 --checkpoint-every {interval}"), model);
+        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+        job.wait_for_progress().kill_machines(&["m1"]).wait_for_recovery();
+        job.stop().assert_passed();
+    }
+}
+
+#[test]
+fn a_hybrid_model_that_times_its_loops_and_their_blocks_has_no_doubt_after_losses() {
+    assert_hybrid_model_has_no_doubt(&Program::new("hybrid_timers.c", ""));
+}
+
+/// That runtime has the entry points of GNU's too.
+#[test]
+fn a_hybrid_model_has_no_doubt_after_losses_under_llvms_runtime() {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = |words: &[&str]| succeed(Command::new("mpicc.mpich").args(words).current_dir(&scratch));
+    let source = repository().join("tests/programs/hybrid_timers.c");
+    run(&["-O2", "-fopenmp", "-c", source.to_str().unwrap()]);
+    run(&["hybrid_timers.o", "-l:libomp.so.5", "-lm", "-o", "model"]);
+    assert_hybrid_model_has_no_doubt(&Program { path: scratch.path().join("model"), args: String::new() });
+}
+
 /// Rank 0 of `block_timers.c` is killed, and its successor gets more blocks.
 fn replay_block_timers(how: &str) -> Job {
     let mut job =
@@ -225,24 +254,29 @@ fn replay_block_timers(how: &str) -> Job {
 
 #[test]
 fn clocks_run_through_the_readings_that_replay_adds_in_a_parallel_region() {
-    replay_block_timers("inside").finish().assert_passed();
+    replay_block_timers("inside").finish_with_doubt(MORE_WORK).assert_passed();
 }
 
 #[test]
 fn readings_that_replay_adds_in_a_region_stop_at_the_next_and_leave_a_doubt() {
-    replay_block_timers("followed").finish_with_doubt("more work in a parallel region").assert_passed();
+    replay_block_timers("followed").finish_with_doubt(MORE_WORK).assert_passed();
 }
 
 #[test]
 fn readings_that_replay_adds_in_a_region_leave_a_doubt_if_they_pass_a_later_one() {
-    replay_block_timers("late").finish_with_doubt("more work in a parallel region").assert_passed();
+    replay_block_timers("late").finish_with_doubt(MORE_WORK).assert_passed();
 }
 
-/// A known issue. The blocks do not fit before the reading that follows them. The first that is cut short may lose too little for a doubt.
 #[test]
-#[should_panic(expected = "a block took")]
-fn known_issue_blocks_that_replay_adds_in_a_region_are_timed_with_no_doubt() {
-    replay_block_timers("growing").finish_or_report().assert_passed();
+fn however_little_time_replay_adds_in_a_region_it_leaves_a_doubt() {
+    replay_block_timers("brief").finish_with_doubt(MORE_WORK).assert_passed();
+}
+
+/// The blocks do not fit before the reading that follows them, and the program ends at the first that is cut short.
+#[test]
+fn a_doubt_comes_before_any_block_that_replay_adds_in_a_region_is_timed_too_short() {
+    let stderr = replay_block_timers("growing").finish_with(1).stderr;
+    assert!(stderr.contains("a block took") && stderr.contains(MORE_WORK), "{stderr}");
 }
 
 /// A known issue. That reading has been sent, and the blocks do not fit before it.
@@ -290,10 +324,16 @@ fn replay_what_is_passed_round(what: &str) {
     job.stop().assert_passed();
 }
 
+/// Either way the readings outside the regions must be the recorded ones, or the job halts.
 fn replay_team_timers(source: &str, readings: &str) {
-    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new(source, readings));
-    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
-    job.stop().assert_passed();
+    let replay = |how| {
+        let mut job =
+            Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new(source, readings));
+        job.wait_for_line("under way").tell(how).kill_rank(0).wait_for_recovery();
+        job
+    };
+    replay("fewer").stop().assert_passed();
+    replay("more").stop_with_doubt(MORE_WORK).assert_passed();
 }
 
 #[test]

@@ -6,6 +6,7 @@
  *   compared blocks may measure anything, but the reading after a region must not be earlier than the last in it
  *   followed likewise, and one follows every region
  *   late     as `growing`, but the reading after a region comes only after a message
+ *   brief    as `followed`, but only one region gets more blocks, and they are of a few microseconds.
  *   sent     it takes 70,000 readings in each region, and sends a digest of them and of the reading that follows */
 #include "testing.h"
 #include <omp.h>
@@ -35,10 +36,12 @@ static double reading(int clock) {
     return ((usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000000 + usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
 
+static double length = 0.001;
+
 static void time_block(double ended[3], int is_compared) {
     double began[3];
     for (int clock = 0; clock < 3; clock++) began[clock] = reading(clock);
-    for (double end = worked() + 0.001; worked() < end;) {}
+    for (double end = worked() + length; worked() < end;) {}
     for (int clock = 0; clock < 3; clock++) {
         REQUIRE(began[clock] >= ended[clock], "clock %d has run backwards", clock);
         ended[clock] = reading(clock);
@@ -47,15 +50,17 @@ static void time_block(double ended[3], int is_compared) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "growing|inside|compared|followed|late|sent");
+    start(&argc, &argv, 1, "growing|inside|compared|followed|late|brief|sent");
     int is_sent = !strcmp(argv[1], "sent"), is_late = !strcmp(argv[1], "late");
-    int is_followed = !strcmp(argv[1], "followed"), is_compared = is_followed || !strcmp(argv[1], "compared");
+    int is_brief = !strcmp(argv[1], "brief");
+    if (is_brief) length = 0.00002;
+    int is_followed = is_brief || !strcmp(argv[1], "followed"), is_compared = is_followed || !strcmp(argv[1], "compared");
     uint64_t digest = 0;
     double ended[3] = {0};
     for (int step = 0; step % 5 || !is_told("stop"); step++) {
         double last = 0;
         /* On a busy computer, three more would fit in the time that the first run took. */
-        int grown = step == 1 && !strcmp(argv[1], "growing") ? 2000 : 4;
+        int grown = step == 1 && !strcmp(argv[1], "growing") ? 2000 : is_brief && step != 3 ? 1 : 4;
 #pragma omp parallel num_threads(2)
 #pragma omp master
         if (rank == 0 && is_sent) {

@@ -1,9 +1,16 @@
 /* The main thread reads a clock in a parallel region, as often as timing says, and sends on the readings that it takes
  * before and after. With the argument `many` it sometimes takes more than can be recorded. A replay that is told anything else halts the job.
  *
- * It goes on until there is a file called `stop`. */
+ * Once there is a file `fewer` it takes the fewest in each region. Once there is one called `more`, one region surely has more than
+ * it had before. It looks for those unrecorded, and goes on until there is a file called `stop`. */
 #include "testing.h"
 #include <omp.h>
+
+static int is_there(const char *name) {
+    long number = SYS_access;
+    __asm__ volatile(UNSEEN : "+a"(number) : "D"(name), "S"(F_OK) : "rcx", "r11", "memory");
+    return number == 0;
+}
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "few|thousands|many");
@@ -14,7 +21,10 @@ int main(int argc, char **argv) {
 #pragma omp parallel num_threads(2) if (rank == 0)
         if (omp_in_parallel()) {
             uint64_t chance = mix(real_cycles(), 0);
-            for (int count = is_many ? chance % 2 * 70000 : 1 + chance % most; count > 0; count--) omp_get_wtime();
+            int count = is_many ? chance % 2 * 70000 : 1 + chance % most;
+            if (step == 5) count = is_there("more") ? most : !is_many;
+            if (is_there("fewer")) count = !is_many;
+            for (; count > 0; count--) omp_get_wtime();
         }
         double ended = MPI_Wtime();
         digest = pass_round(mix(mix(digest, bits_of(began)), bits_of(ended)));

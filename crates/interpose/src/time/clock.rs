@@ -97,8 +97,8 @@ impl Clock {
     }
 
     /// Ends any other. The clock runs through readings that replay adds, and keeps that lead until the next call at least.
-    /// It stops at the reading that follows the region, if that is known. Returns the time that it has lost so.
-    pub(super) fn show_in_region(&mut self, glance: Glance, call: Call, [time, system]: [u64; 2]) -> u64 {
+    /// It stops at the reading that follows the region, if that is known.
+    pub(super) fn show_in_region(&mut self, glance: Glance, call: Call, [time, system]: [u64; 2]) {
         let (measured, recorded) = (Advance { time, system }.parts(), self.latest.parts());
         let (shown, before) = (self.shown.parts(), self.in_region);
         let before = before.unwrap_or(InRegion { call, measured, lead: [0; 2] });
@@ -113,7 +113,6 @@ impl Clock {
         let lead = [0, 1].map(|it| parts[it].saturating_sub(recorded[it]));
         self.shown = Advance { time: user + system, system };
         self.in_region = Some(InRegion { call, measured, lead });
-        wanted[0] + wanted[1] - self.shown.time
     }
 
     /// For processor time. If the next reading is live, it counts the work since the one that was just shown.
@@ -199,8 +198,11 @@ mod tests {
         clock.show_in_region(Glance::Replayed, 1, [9000, 0]);
         clock.apply(Advance { time: 130, system: 0 });
         clock.note_overrun();
-        let mut add = |now| (clock.show_in_region(Glance::Added, 1, [now, 0]), clock.shown().time);
-        assert_eq!([add(9020), add(9050), add(9060)], [(0, 120), (20, 130), (10, 130)]);
+        let mut add = |now| {
+            clock.show_in_region(Glance::Added, 1, [now, 0]);
+            clock.shown().time
+        };
+        assert_eq!([add(9020), add(9050), add(9060)], [120, 130, 130]);
     }
 
     #[test]

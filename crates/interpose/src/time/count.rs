@@ -4,16 +4,12 @@
 //! outcome. One that it adds has none, but nor has a reading that found nothing new. So a rank with threads gives those an
 //! outcome too, until it seems to spin on the clock.
 
-use super::readings::{SOURCES, Source, measure};
+use super::readings::Source;
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use std::time::Duration;
 
 /// After this many between two other calls, only the first of each run has an outcome.
 const MOST_UNCHANGED: u32 = 16;
-
-/// The nanoseconds of work that clocks may lose in parallel regions with no doubt: in all, and more for each reading that
-/// loses any. That covers what readings and interrupts cost by themselves.
-const SPARE: (i64, i64) = (500_000, 3_000);
 
 #[derive(Default)]
 pub(super) struct Count {
@@ -26,10 +22,6 @@ pub(super) struct Count {
     pub source: Option<Source>,
     /// The running time at the first of the added readings that have come in a row.
     added_since: Option<Duration>,
-    /// The thread's processor time at each clock's latest replayed reading in a region.
-    worked: [u64; SOURCES.len()],
-    /// The work that clocks have lost there, less what is spared for each reading.
-    lost: i64,
     has_doubted: bool,
 }
 
@@ -70,23 +62,12 @@ impl Count {
         self.added_since.map_or(0, |since| (regrow_snapshot::running_time() - since).as_nanos() as u64)
     }
 
-    /// Follows each replayed reading in a region. Time in which the thread only waited for a core is not missed.
-    pub fn note_lost(&mut self, source: Source, lost: u64, has_slept: bool) {
-        let [now, _] = measure(Source::Thread, 0);
-        let worked = now.saturating_sub(std::mem::replace(&mut self.worked[source as usize], now));
-        if lost > 0 {
-            self.lost += if has_slept { lost } else { lost.min(worked) } as i64 - SPARE.1;
-        }
-        if self.lost > SPARE.0 {
-            self.doubt_region();
-        }
-    }
-
+    /// Readings that replay adds take their time from the intervals that follow, and no bound on that is safe.
     pub fn doubt_region(&mut self) {
         if !std::mem::replace(&mut self.has_doubted, true) {
             crate::doubt::note(
-                "has timed more work in a parallel region in replay than fits between its recorded readings, so a timing \
-                 may be wrong. Use a static schedule",
+                "has timed more work in a parallel region in replay than the first time, so a timing may be wrong. Use a \
+                 static schedule",
             );
         }
     }

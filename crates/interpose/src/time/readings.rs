@@ -240,8 +240,10 @@ impl Session<'_> {
         let clock = &mut self.outside.clocks.clocks[source as usize];
         if is_in_region && glance != Glance::Live {
             let measured = measure(source, nanoseconds(regrow_snapshot::running_time()));
-            let lost = clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
-            self.outside.clocks.count.note_lost(source, lost, has_slept);
+            clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
+            if glance == Glance::Added {
+                self.outside.clocks.count.doubt_region();
+            }
         } else {
             let before = clock.shown().time;
             clock.show();

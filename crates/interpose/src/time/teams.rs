@@ -4,7 +4,7 @@
 //! in a region. Replay passes over those that it does not need, and lets the clock run if it needs more.
 //!
 //! Readings outside regions are always the recorded ones, since they may have left the rank. So the clock stops at the one that
-//! directly follows the region. If it thereby misses work, or has run past a later one, that leaves a doubt.
+//! directly follows the region. The time of an added reading is thus lost to some interval, so each leaves a doubt.
 
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use std::arch::asm;
