@@ -33,9 +33,9 @@ That also keeps the loader and the C library together when the system upgrades b
 
 | Who asks | Answer |
 |---|---|
-| anybody, about a pinned path | the pinned copy |
+| a process that is starting, about a pinned path | the pinned copy |
 | a process that is starting | what is there, which is pinned. So is the absence of a file, and a restarted process is not shown a library that has since appeared earlier in the search |
-| a running rank | what is there. It is pinned if it is older than the job. The answer is a receipt in any case |
+| a running rank | what is there, [even if the path is pinned](paths.md#libraries), unless the user has no right to change that. It is pinned if it is older than the job. The answer is a receipt in any case |
 | a script that has changed files, about a file newer than the job | what is there, since the script may have compiled it |
 
 Pinning everything would be simpler. But a just-in-time compiler tries to load a library, fails, makes it and tries again, and some make
@@ -78,5 +78,4 @@ the others wait for as long as copying should take. This has not been measured o
 ## What is left
 
 - A plugin that no rank has loaded yet is unknown. If it is rebuilt first, ranks get the new build, as under any MPI.
-- A library that is older than the job, and that the job itself replaces after loading it, stays pinned. The rank warns when it loads it again.
 - A rank in a mount namespace of its own, or one that is started by naming the loader, cannot have its code kept. It warns, and is not restarted.

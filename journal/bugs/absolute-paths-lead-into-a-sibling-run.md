@@ -1,5 +1,7 @@
 # Absolute paths led into a sibling run
 
+Moves [are no longer followed](../paths.md#directories), and the tests that this names have been replaced.
+
 ## How it showed
 
 An independent test of the fixes for copies found it. A stopped job's working directory was renamed, and another run took its path. The resumed job read and wrote that run's files wherever it used an absolute path.

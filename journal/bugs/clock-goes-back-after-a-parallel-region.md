@@ -20,4 +20,4 @@ So a dynamic loop's timers are made safe, and are still open.
 ## Test
 
 `clocks::readings_that_replay_adds_in_a_region_stop_at_the_next_and_leave_a_doubt` and `clocks::readings_that_replay_adds_in_a_region_leave_a_doubt_if_they_pass_a_later_one`.
-What is open has `clocks::known_issue_blocks_that_replay_adds_in_a_region_are_timed_with_no_doubt`.
+The spared time [has since gone](../lost-time.md).

@@ -9,7 +9,9 @@
 By reading: a rank's write to a filter's pipe does not wait until its receipts are saved. The last looks for the file `stop` were lost with the machine, so the successor looked anew, and ended sooner.
 A restored filter's writes are compared with the file, but nothing noticed that it wrote fewer. Before [filters were restored](filter-or-monitor-halts.md), any failure halted such a job.
 
-## Partly made safe, and still open
+## A first fix
+
+[A later one](../filters-files.md) has replaced it.
 
 Once the rank has left, a restored process that closes a file, or exits, short of that file's end leaves a doubt. One that is killed does not.
 An independent review, by reading, expects it to miss a shell's loop whose file is closed by `dup2`. It also expects needless doubts for `>log 2>log`, and for a loop that is still catching up as the rank leaves.

@@ -1,5 +1,7 @@
 # The first call after a move took the old path
 
+Moves [are no longer followed](../paths.md#directories), and the tests that this names have been replaced.
+
 ## How it showed
 
 Found by an independent test of the operator's tools. A stopped run's directory was renamed, and another took its name. The resumed job wrote one line into the other run, and ended with 0.

@@ -1,5 +1,7 @@
 # A moved run wrote into another, through a link or a parent
 
+Moves [are no longer followed](../paths.md#directories), and the tests that this names have been replaced.
+
 ## How it showed
 
 Found by an independent test of the operator's tools. A model was given `$PWD`, which went through a symbolic link. After a move, all its output went to the run that had taken the old path. So did output beside the working directory, if their parent was moved. `--on-event` no longer ran.

@@ -1,5 +1,7 @@
 # A moved run still reached the run that had taken its place
 
+Moves [are no longer followed](../paths.md#directories), and the tests that this names have been replaced.
+
 ## How it showed
 
 Found by an independent test of the operator's tools. A job was stopped, its directory renamed, and another run made at the old path. Each of these gave 0, with no failure.

@@ -15,9 +15,9 @@ Each capture of the rank reads those offsets anew (`follow_offsets`): from the s
 
 A trusted helper is in no checkpoint, and may write after one. If it shares a description that stands at the end of its file, the restored script goes on at the end as it is then.
 
-## Still open
+## What is halted instead
 
-A trusted helper that shares the *rank's* description (`known_issue_a_restored_rank_keeps_what_a_trusted_helper_has_written_to_its_log`). The rank cannot go on at the end of the file: a run of its writes has no receipts, so the bytes beyond its last known offset may be its own, which replay must put in the same place.
+A helper that shares the *rank's* description [is no longer trusted](../filters-files.md#a-trusted-monitor). The rank cannot go on at the end of the file: a run of its writes has no receipts, so the bytes beyond its last known offset may be its own, which replay must put in the same place.
 
 ## Test
 

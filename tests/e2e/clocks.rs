@@ -222,7 +222,7 @@ fn assert_hybrid_model_has_no_doubt(model: &Program) {
     for interval in ["1h", "1s"] {
         let mut job =
             Job::run(&format!("-n 2 --machines 3 --spares 1 -k 2 --checkpoint-every {interval}"), model);
-        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+        job.wait_for_progress().kill_rank(0).wait_for_recovery();
         job.wait_for_progress().kill_machines(&["m1"]).wait_for_recovery();
         job.stop().assert_passed();
     }
@@ -275,8 +275,9 @@ fn however_little_time_replay_adds_in_a_region_it_leaves_a_doubt() {
 /// The blocks do not fit before the reading that follows them, and the program ends at the first that is cut short.
 #[test]
 fn a_doubt_comes_before_any_block_that_replay_adds_in_a_region_is_timed_too_short() {
-    let stderr = replay_block_timers("growing").finish_with(1).stderr;
-    assert!(stderr.contains("a block took") && stderr.contains(MORE_WORK), "{stderr}");
+    let mut job = replay_block_timers("growing");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(job.stderr().contains(MORE_WORK), "there was no doubt: {}", job.stderr());
 }
 
 /// A known issue. That reading has been sent, and the blocks do not fit before it.

@@ -31,7 +31,7 @@ int main(int argc, char **argv) {
             in_threads[omp_get_thread_num()] += omp_get_wtime() - entered;
         }
         digest = pass_round(mix(mix(digest, bits_of(MPI_Wtime() - began)), bits_of(field[1][COLUMNS - 1])));
-        if (rank == 0 && step >= 20 && step % 5 == 0) puts("under way"), fflush(stdout);
+        if (rank == 0 && step % 10 == 0) printf("step %d\n", step), fflush(stdout);
         usleep(2000);
     }
     REQUIRE(in_blocks[0] <= in_threads[0], "the blocks took longer than their regions");
