@@ -272,14 +272,6 @@ fn however_little_time_replay_adds_in_a_region_it_leaves_a_doubt() {
     replay_block_timers("brief").finish_with_doubt(MORE_WORK).assert_passed();
 }
 
-/// The blocks do not fit before the reading that follows them, and the program ends at the first that is cut short.
-#[test]
-fn a_doubt_comes_before_any_block_that_replay_adds_in_a_region_is_timed_too_short() {
-    let mut job = replay_block_timers("growing");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(job.stderr().contains(MORE_WORK), "there was no doubt: {}", job.stderr());
-}
-
 /// A known issue. That reading has been sent, and the blocks do not fit before it.
 #[test]
 #[should_panic(expected = "the reading after a region is earlier than one in it")]

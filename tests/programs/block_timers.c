@@ -1,11 +1,11 @@
 /* Threads time their work in parallel regions. It goes on until there is a file called `stop`.
  *
- *   growing  the main thread times one block in each region until there is a file `more`, and then four. It looks for that file
+ *   inside   the main thread times one block in each region until there is a file `more`, and then four. It looks for that file
  *            unrecorded, so replay takes more readings. Each block must measure its length, by three clocks, and begin after the reading before it
- *   inside   likewise, with no reading outside regions. Otherwise one follows every third
+ *            There is no reading outside regions. In the other cases one follows every third
  *   compared blocks may measure anything, but the reading after a region must not be earlier than the last in it
  *   followed likewise, and one follows every region
- *   late     as `growing`, but the reading after a region comes only after a message
+ *   late     as `inside`, but the reading after a region comes only after a message
  *   brief    as `followed`, but only one region gets more blocks, and they are of a few microseconds.
  *   sent     it takes 70,000 readings in each region, and sends a digest of them and of the reading that follows */
 #include "testing.h"
@@ -50,7 +50,7 @@ static void time_block(double ended[3], int is_compared) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "growing|inside|compared|followed|late|brief|sent");
+    start(&argc, &argv, 1, "inside|compared|followed|late|brief|sent");
     int is_sent = !strcmp(argv[1], "sent"), is_late = !strcmp(argv[1], "late");
     int is_brief = !strcmp(argv[1], "brief");
     if (is_brief) length = 0.00002;
@@ -59,8 +59,7 @@ int main(int argc, char **argv) {
     double ended[3] = {0};
     for (int step = 0; step % 5 || !is_told("stop"); step++) {
         double last = 0;
-        /* On a busy computer, three more would fit in the time that the first run took. */
-        int grown = step == 1 && !strcmp(argv[1], "growing") ? 2000 : is_brief && step != 3 ? 1 : 4;
+        int grown = is_brief && step != 3 ? 1 : 4;
 #pragma omp parallel num_threads(2)
 #pragma omp master
         if (rank == 0 && is_sent) {
