@@ -30,7 +30,7 @@ With a small store, checkpoints come more often and senders wait sooner. A full 
 
 ## Test
 
-`tuning::a_chosen_budget_fits_the_limits_of_the_daemons` and the three tests after it, `the_tails_of_all_that_the_logs_hold_fit_in_the_store` in `crates/job/src/tuning.rs`,
+`tuning::a_chosen_budget_fits_the_limits_of_the_daemons` and the three tests after it, `the_tails_of_all_that_the_logs_hold_fit_in_the_store` in `crates/job/src/room.rs`,
 and `a_log_spills_no_more_than_its_machine_has_room_for` in `crates/node/src/log/tests`.
 An independent review tried stores with no room at all, which showed the fault above, and limits on memory together with kills.
 

@@ -20,6 +20,9 @@ The stores were then listed in one run that halted. Each had about three ranks' 
 Five of six were full, two of them with such a copy of the same rank, and nothing changed until the halt. To delete the failed round's copies would free about 12 MiB in each.
 But three whole copies and the older ones that they replace take 51 MiB of 40, so that alone cannot mend it, and it was not built. The manual asks for about 180 MiB here.
 
+The first attempt was later made again by mistake. It passed once, halted in the next four runs, and was dropped again.
+The shortage is now [said by the first checkpoint](../memory-budget.md#saying-so), so it is no longer found out at the loss.
+
 ## Tests
 
 `suspected/small-stores-make-one-loss-halt-the-job` is an expected failure.

@@ -266,17 +266,22 @@ impl Room {
         left - (self.ranks.div_ceil(4) * 2 * self.state).min(left / 2)
     }
 
-    /// What logs get at the cost of slack. It is never more than half of what they could have.
+    /// What logs get at the cost of slack, which keeps half. Room for a peak is slack too, but not all of it.
     fn basic_logs(&self) -> u64 {
         let for_store = self.is_store_in_memory && self.for_staging().is_some();
         let left = self.left().saturating_sub(if for_store { self.generations() } else { 0 });
-        (left / 2).min(self.ranks * BASIC_LOG_BUDGET)
+        let part = ((left + self.regrowth) / 2).min(left / 4 * 3);
+        // Logs so small would slow the job all the time, and these can be given back as the peak comes.
+        let between_peaks = (self.regrowth > 0).then(|| Room { regrowth: 0, ..*self }.basic_logs());
+        let least = between_peaks.unwrap_or(0).min(self.ranks * SMALL_LOG_BUDGET);
+        part.clamp(least, self.ranks * BASIC_LOG_BUDGET)
     }
 
     /// The slack is a quarter, and enough for every rank to double if that leaves the logs three eighths.
     fn for_logs(&self) -> u64 {
         let (left, usable) = (self.left(), self.usable());
-        let beside_doubled = (left - usable / 8).saturating_sub(self.images()).max(left / 8 * 3);
+        let doubling = self.images().saturating_sub(self.regrowth);
+        let beside_doubled = (left - usable / 8).saturating_sub(doubling).max(left / 8 * 3);
         let most = match self.is_store_in_memory {
             true => usable.saturating_sub(self.generations()) / (4 + 3 * self.k) * 3,
             false => usable / 4 * 3,
@@ -362,6 +367,13 @@ mod tests {
             let room = machine(8, state, 8 * (3 * state + 16 * MIB));
             assert!(taken(room) + room.images() <= room.memory, "{room:?}");
         }
+    }
+
+    #[test]
+    fn a_peak_that_takes_all_the_memory_leaves_small_logs_until_it_comes() {
+        let room = Room { regrowth: GIB, ..machine(1, 48 * MIB, GIB) };
+        assert_eq!(room.log_pool(), SMALL_LOG_BUDGET);
+        assert_eq!(Room { regrowth: 20 * MIB, memory: 20 * MIB, ..room }.log_pool(), 0);
     }
 
     #[test]

@@ -48,6 +48,8 @@ fn available_under(root: &Path) -> u64 {
             let read = |file| read(&Path::new(mount).join(group).join(file));
             let limit = limits.iter().filter_map(|limit| field(&read(*limit), "")).min()?;
             let stat = read("memory.stat");
+            // In version 1 this has the limits of the groups above too, which a container cannot see.
+            let limit = limit.min(field(&stat, "hierarchical_memory_limit ").unwrap_or(limit));
             // The kernel takes cached files back before it kills anything. Those on tmpfs are not among these.
             let cached = ["active", "inactive"].map(|list| field(&stat, &format!("{prefix}{list}_file ")));
             let used = field(&read(usage), "").unwrap_or(0).saturating_sub(cached.iter().flatten().sum());
@@ -83,6 +85,13 @@ mod tests {
         write("sys/fs/cgroup/job/memory.high", "7000\n");
         assert_eq!(available_under(root.path()), 1500);
         write("sys/fs/cgroup/job/memory.max", "max\n");
+        assert_eq!(available_under(root.path()), 1500);
+
+        // Version 1, in a container that sees only its own group.
+        write("proc/self/cgroup", "4:memory:/slurm/job/step\n0::/\n");
+        write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
+        write("sys/fs/cgroup/memory/memory.usage_in_bytes", "8000\n");
+        write("sys/fs/cgroup/memory/memory.stat", "hierarchical_memory_limit 9000\ntotal_active_file 500\n");
         assert_eq!(available_under(root.path()), 1500);
     }
 }

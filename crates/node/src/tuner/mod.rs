@@ -141,7 +141,7 @@ impl Tuner {
         let room = Room { regrowth: self.regrowth(room, state, now), ..room };
         self.shortages.note_size(room, state, now);
         captures::choose(room, &sizes, machine, state, &mut self.shortages);
-        self.shortages.check(room, view, state);
+        self.shortages.check(room, view, state, now);
         allow_vault(room.for_vault(own_part(available, state)), room.generation(), state);
         let cost = self.cost.unwrap_or(estimated_cost(room.state));
         if chooses_interval {
@@ -167,7 +167,9 @@ impl Tuner {
             true => it.image_len,
             false => it.is_running().then(|| private_bytes(it.pid())).flatten().unwrap_or(0),
         };
-        let held = BTreeMap::from_iter(state.rank_processes.iter().map(|(&rank, it)| (rank, held(it))));
+        let has_exited = |rank| state.roster.placement(rank).is_some_and(|it| it.exit.is_some());
+        let lasting = state.rank_processes.iter().filter(|&(&rank, _)| !has_exited(rank));
+        let held = BTreeMap::from_iter(lasting.map(|(&rank, it)| (rank, held(it))));
         for rank in crate::oom::take_victims() {
             let regrowth = self.peaks.regrowth(&held, now);
             self.peaks.raise(rank, room.memory.saturating_sub(regrowth) / 2);

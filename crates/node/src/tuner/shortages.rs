@@ -9,6 +9,8 @@ use regrow_protocol::{IncarnationId, Time};
 use std::time::Duration;
 
 const SETTLING: Duration = Duration::from_secs(2);
+/// Once checkpoints have begun, a shorter shortage may be only those of other machines passing through.
+const LASTING: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Shortage {
@@ -50,8 +52,8 @@ impl Shortage {
                  --log-memory or leave it out, or ask the scheduler for more memory"
             }
             Shortage::SmallStore => {
-                "has a store that may be too small for a loss, which would then stall or halt the job. Name a larger \
-                 disk with --store, and go on with regrow stop and regrow resume"
+                "is on a machine whose store may be too small for a loss, which would then stall or halt the job. Stop \
+                 the job with regrow stop, and give regrow resume a larger disk with --store"
             }
         }
     }
@@ -88,6 +90,8 @@ pub struct Shortages {
     grown: (u64, Time),
     /// The figures of a model that is still taking its memory would mislead.
     is_too_early: bool,
+    /// Since when every check has found the machine short of something.
+    short_since: Option<Time>,
 }
 
 impl Shortages {
@@ -110,22 +114,25 @@ impl Shortages {
     }
 
     /// Those of the machine as a whole. A recovery takes more for a while, and so does a checkpoint on its way.
-    pub fn check(&mut self, room: Room, view: &View, state: &DaemonState) {
+    pub fn check(&mut self, room: Room, view: &View, state: &DaemonState, now: Time) {
         let processes = || state.rank_processes.values();
         let is_storing = processes().any(|it| it.pinned.is_some());
-        let largest = processes().max_by_key(|it| it.image_len);
+        let largest = processes().max_by_key(|it| it.size());
         let Some(largest) = largest.filter(|_| view.state == JobState::Running && !is_storing) else {
             return;
         };
-        let mut say = |shortage| self.say(shortage, room, largest.incarnation_id, &state.member);
         let without_given = Room { given_log: room.given_log.map(|_| 0), ..room };
-        if room.memory < without_given.least_memory() {
-            say(Shortage::Cramped);
-        } else if room.memory < room.least_memory() {
-            say(Shortage::LogsTooLarge);
-        }
-        if room.left_for_loss().is_some_and(|left| left < needed_for_loss(room)) {
-            say(Shortage::SmallStore);
+        let of_memory = match room.memory < without_given.least_memory() {
+            true => Some(Shortage::Cramped),
+            false => (room.memory < room.least_memory()).then_some(Shortage::LogsTooLarge),
+        };
+        let of_store = room.left_for_loss().filter(|&left| left < needed_for_loss(room));
+        let found = Vec::from_iter(of_memory.into_iter().chain(of_store.map(|_| Shortage::SmallStore)));
+        self.short_since = (!found.is_empty()).then(|| self.short_since.unwrap_or(now));
+        if room.checkpoints == 0 || self.short_since.is_some_and(|since| now >= since + LASTING) {
+            for shortage in found {
+                self.say(shortage, room, largest.incarnation_id, &state.member);
+            }
         }
     }
 }

@@ -48,3 +48,20 @@ fn a_full_disk_refuses_deposits_but_not_fetches() {
     roomy.vault.deposit(id(8, 1), blob(4 * MIB), cramped.place);
     assert_eq!(cramped.arrival(), id(8, 1));
 }
+
+#[test]
+fn a_store_in_memory_grows_only_as_far_as_it_is_allowed() {
+    let (in_memory, other, blob) = (Machine::on("/dev/shm", ENDLESS), Machine::new(), blob(6 * MIB));
+    let allow =
+        |mib: u64| in_memory.vault.allow(regrow_vault::Allowance { growth: mib << 20, ..Default::default() });
+    allow(10);
+    other.vault.deposit(id(1, 1), blob.clone(), in_memory.place);
+    assert_eq!(in_memory.arrival(), id(1, 1));
+    other.vault.deposit(ID, blob.clone(), in_memory.place);
+    assert!(other.deposit_failure(in_memory.place).contains("in memory, of which none is left"));
+
+    allow(6);
+    other.vault.deposit(ID, blob.clone(), in_memory.place);
+    assert_eq!(in_memory.arrival(), ID);
+    other.assert_fetches(ID, in_memory.place, &blob);
+}
