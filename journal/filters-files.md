@@ -26,6 +26,9 @@ The daemon makes a doubt of what is left as the rank exits. A checkpoint has the
 
 Only a file that was opened as by `>` is watched, since one that is also read may rightly be left in the middle. So a filter's write to any other raises the fence.
 
+The wait costs one round trip to the loggers for each such write that follows a new receipt, as for a change to a file. It was not timed.
+Before it, a job that was told to end just after a machine's loss gave a doubt in the one run that was tried. It now ends with 0 and the right file.
+
 ## A trusted monitor
 
 After `exec >log; ./monitor & ./model`, the two share one offset. A restored rank went back to its own last write, and wrote over the monitor's later lines.
@@ -34,4 +37,4 @@ So `--trust` no longer covers such a process. The first checkpoint warns of it, 
 
 ## Tests
 
-`companions::a_job_does_not_succeed_with_lines_that_only_a_lost_rank_has_fed_to_a_filter` and the tests after it, and `companions::a_failure_halts_the_job_if_a_trusted_helper_shares_the_ranks_place_in_its_log`.
+`companions::a_filter_that_writes_a_file_gets_no_line_before_the_ranks_receipts_are_saved` and the tests after it, and `companions::a_failure_halts_the_job_if_a_trusted_helper_shares_the_ranks_place_in_its_log`.

@@ -1,6 +1,7 @@
 //! What a wrapper runs beside the rank, such as a filter or a monitor, comes back with the rank's checkpoint.
 
 use regrow_tests::{Job, Outcome, Program, staged_build};
+use rustix::process::Signal;
 use std::process::{Command, Stdio};
 
 const OFTEN: &str = "--checkpoint-every 300ms";
@@ -71,6 +72,27 @@ fn a_filter_passes_each_line_once_through_two_failures() {
     assert_survive_failures(&FILTERS);
 }
 
+/// The program prints once it has seen `go`, and a paused daemon cannot save the receipt of that.
+#[test]
+fn a_filter_that_writes_a_file_gets_no_line_before_the_ranks_receipts_are_saved() {
+    let program = Program::new("forgetful.c", "").through("starting.sh");
+    let mut job = Job::init("-n 1 --machines 1 --checkpoint-every 1h --failure-timeout 5m", &program);
+    let filter = "until [ -e stop ] || [ ! -e job ]; do sleep 0.1; done; cat";
+    std::fs::write(job.path("script"), format!(r#""$@" | {{ {filter}; }} >log"#)).unwrap();
+    let status = job.start_nodes(1).attach().wait_for_checkpoints(1).status();
+    let daemon = regrow_tests::Process::find(status.machines[0].pid.unwrap()).unwrap();
+    let pipe = std::fs::File::open(format!("/proc/{}/fd/1", job.process_of(0).pid)).unwrap();
+    let has_printed = || rustix::io::ioctl_fionread(&pipe).unwrap() > 0;
+    assert!(daemon.signal(Signal::STOP));
+    job.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+    let is_early = job.tell("go").comes_within(2, |_| has_printed());
+    daemon.signal(Signal::CONT);
+    assert!(!is_early, "the line has left the rank before its receipts were saved");
+    job.wait("the line", |_| has_printed().then_some(()));
+    drop(pipe);
+    assert_eq!(job.stop().read("log"), "first\nsecond\n");
+}
+
 fn writing_less_the_second_time(script: &str) -> Job {
     let program = Program::new("forgetful.c", "").through("starting.sh");
     let mut job = Job::init("-n 1 --machines 3 -k 2 --checkpoint-every 1h", &program);
@@ -113,6 +135,16 @@ fn a_job_does_not_succeed_with_such_lines_if_the_filter_closes_its_file_before_a
     job.tell("ready").wait_for_line("ready").regrow("archive job");
     job.kill_rank(0).wait_for_recovery();
     job.stop_with_doubt("that file's end is left over");
+}
+
+/// The successor may see `stop` at once, but only after all that its predecessor had printed.
+#[test]
+fn a_filters_file_is_right_though_the_job_ends_just_after_a_machines_loss() {
+    for script in [FILTERS[1], FILTERS[2]] {
+        let mut job = behind(script, "--checkpoint-every 1h");
+        job.wait_for_growth("log").kill_machines(&["m0"]).tell("stop");
+        assert_is_right(&job.finish(), script);
+    }
 }
 
 #[test]

@@ -268,6 +268,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Answered(result);
     }
     files::stdin::before_call(call);
+    script::companions::before_printing(call);
     if script::is_watched() && threads::is_rank() && !threads::is_inside() {
         crate::Session::before_early_call(call, kind.place(call));
     }

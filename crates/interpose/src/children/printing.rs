@@ -132,6 +132,7 @@ impl Session<'_> {
                 }
                 let fd =
                     relay.as_ref().map(Relay::output).or(lasting).unwrap_or_else(|| self.halt_for_child());
+                self.before_feeding(lasting.unwrap_or(fd));
                 self.write_for_program(fd, &piece);
             }
             if relay.is_some_and(Relay::pass_on_the_rest) && is_copied_to_logs {

@@ -222,6 +222,7 @@ impl Session<'_> {
                 .detached
                 .get_or_insert_with(|| "it has left a process running beside the rank".into());
         }
+        super::feeding::note(kept.as_ref());
         self.outside.companions.unconfirmed = board().unconfirmed_files();
         (self.outside.companions.kept, self.outside.companions.refusal) = (kept, refusal);
     }

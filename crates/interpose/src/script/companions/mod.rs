@@ -8,16 +8,19 @@
 //! | `resting` | a companion that waits captures itself when the rank asks |
 //! | `collecting` | the rank takes the images, and notes the files and pipes |
 //! | `changes` | what a companion does afterwards can be repeated unnoticed, or raises a fence |
+//! | `feeding` | what the rank prints to a filter waits for its receipts |
 //! | `reviving` | a restored rank starts the keeper, which restores them |
 //!
 //! If any cannot be captured, the checkpoint holds none, and they count as the rank's `background`.
 
 mod changes;
 mod collecting;
+mod feeding;
 mod resting;
 mod reviving;
 
 pub use changes::{before_call, note_watcher};
+pub use feeding::before_printing;
 pub use resting::{rest_in, suspend, wait_for_child};
 
 use super::board;
