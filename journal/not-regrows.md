@@ -3,7 +3,7 @@
 ## The problem
 
 A study of the known issues said of some two dozen that they need no fix: either any MPI allows them, or no runtime can tell them from a sound run that must survive.
-That is a convenient thing to say, so an independent test tried to break each claim. Two broke. The others are now in [Limits](../docs/limits.md#wrong-answers-that-any-mpi-allows)
+That is a convenient thing to say, so an independent test tried to break each claim. Two broke, and a third in part. The others are now in [Limits](../docs/limits.md#wrong-answers-that-any-mpi-allows)
 and [the assumptions](../docs/guarantees.md#assumptions), and their expected failures are ordinary tests.
 
 ## The two claims that broke
@@ -20,7 +20,7 @@ After a resume on two machines, one of two bytes was gone, with code 0 (`nfs/par
 
 **"A snapshot restores every bit of the job directory, so nothing can tell it from a job that died earlier."** The premise is true, but a runtime can leave a witness elsewhere, and the stamp on the working directory is one.
 A job directory on an ext4 image was copied after archive 1. The job wrote two more archives and finished, and the image was put back. The resume ended with 0, and the series 0 1 2 3 1 2 3.
-The proof holds only for a snapshot that is younger than the last stamp, so stamps must be renewed as the job runs.
+The proof holds only for a snapshot that is younger than the last stamp, so each archive and each end now renews that. The same steps then ended with a refusal.
 
 ## Allowed by any MPI
 
@@ -31,7 +31,7 @@ The proof holds only for a snapshot that is younger than the last stamp, so stam
 | A wrapper goes on without a killed command, and a rebuilt command runs as it is | The same files under both (`assumptions::`) |
 | An unwatched program gets a file server's errors | The same output under both (`faults::outages`) |
 | NFS erases stores, and an unprotected job's writes | MPICH loses one of two bytes in both ways (`nfs/one-page-is-shared-as-under-mpich`). Of appends, open(2) warns that they can corrupt a file on NFS |
-| GlusterFS gives stale bytes | Not repeated. `tests/gluster` has a trial under MPICH |
+| GlusterFS gives stale bytes | One rank wrote and synced a word, and another read it after a barrier. Through two clients 49 of 50 readings were stale, and through one client none, under MPICH and Regrow alike. So this claim has the flaw of the first above: ranks that have been parted can read stale bytes where MPICH would not. That is not noticed, and stays a known issue |
 | A pending receive's buffer is filled early | MPI, on nonblocking communication: "The receiver should not access any part of the receive buffer after a nonblocking receive operation is called, until the receive completes." |
 | A resume changes a listing's order | readdir(3) leaves the order to the file system. A listing that is *under way* must not skip or repeat a name, though. One of 3,000 files, archived after 500 and deleted as it went, was right on tmpfs and ext4 |
 | Commands see other device numbers after a move | POSIX.1-2024 makes a file's identity unique only "at any given time in a system". This was read in quotations of `<sys/stat.h>`, and not run |

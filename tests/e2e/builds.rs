@@ -212,6 +212,7 @@ fn the_job_keeps_its_regrow_too_on_a_spare_that_joins_later_and_when_it_is_resum
     assert_eq!(daemon, kept(&job, "regrow")[0].canonicalize().unwrap());
     job.stop_with_archive();
     job.resume("").wait_for_progress();
+    assert!(job.stderr().contains("goes on with the build that started it (regrow 0."), "{}", job.stderr());
     job.stop().assert_passed();
 }
 
