@@ -50,6 +50,9 @@ The archive's own paths are not enough, for two reasons that were found by readi
 - A rank notes the new path at its next capture. If the link gives way to another run after that, the program's old path leads there. So each link that a resume has relied on is noted, and every later resume checks it, also in a copy.
 - A directory that is moved while the job runs has its new path in the archive. So the directories in which the programs were started are noted too.
 
+An independent test then started a job through a link `current`, pointed that at the next run during a stop, and got the output there with code 0. So each spelling of the first directory in `PWD` or in an argument is noted as well.
+A link that only a wrapper or an input file names is out of reach.
+
 While a job runs, nothing is refused: an old absolute path then leads where it would under MPICH.
 A job that renames the directory in which it was started cannot be told from a user who does, so its resume asks for the link too.
 

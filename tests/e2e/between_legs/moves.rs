@@ -161,6 +161,20 @@ fn a_resume_is_refused_once_another_run_has_taken_the_place_of_the_link() {
 }
 
 #[test]
+fn a_resume_is_refused_once_the_link_through_which_the_job_was_started_leads_to_another_run() {
+    for below in [".", "run"] {
+        let errand = format!("echo own >$top/current/{below}/series");
+        let job = legs(&format!(
+            r#"mkdir -p first/run second/run; ln -s first current; cd current/{below}; export PWD; start true
+            ln -sfT second $top/current; cd $top/first/{below}; resume "{errand}""#
+        ));
+        assert!(!job.path(&format!("second/{below}/series")).exists(), "the file was made in the other run");
+        go_on_as_advised(&job, "true", &format!("first/{below}"), &errand);
+        assert_eq!(read(&job, &format!("first/{below}/series")), "own\n");
+    }
+}
+
+#[test]
 fn a_copy_of_a_run_that_was_moved_needs_the_link_too() {
     let job = legs(
         r#"mkdir run; cd run; start true; mv $top/run $top/first; ln -s first $top/run; resume true

@@ -35,12 +35,24 @@ fn fill(job: &JobDir, input: &Input) -> Result<()> {
                 job.path().display()
             )
         })?;
-        let directories = job.description().programs.iter().map(|it| it.cwd.as_path());
+        let Description { programs, environment, .. } = job.description();
+        let directories = programs.iter().flat_map(|it| names_of_working_directory(it, environment));
         regrow_undo::Undo::in_job(job.path())
             .note_places(directories)
             .map_err(|cause| refusal!("{cause}"))?;
     }
     Ok(())
+}
+
+/// Each absolute path by which the program is told of it. Those in `PWD` and in arguments may lead through links.
+fn names_of_working_directory<'a>(
+    program: &'a Program,
+    environment: &'a BTreeMap<String, String>,
+) -> impl Iterator<Item = &'a Path> {
+    let told = program.variables.get("PWD").or(environment.get("PWD")).into_iter().chain(&program.args);
+    let real = program.cwd.canonicalize().ok();
+    let is_it = move |path: &&Path| path.is_absolute() && path.canonicalize().ok() == real;
+    told.map(Path::new).filter(is_it).chain([program.cwd.as_path()])
 }
 
 /// Describes the job that will be in the directory `job`. Nothing is written yet.

@@ -43,6 +43,11 @@ fn id_at(path: &Path) -> Option<FileId> {
     FileId::of(open_fresh(path, rustix::fs::OFlags::PATH)?.as_fd()).ok()
 }
 
+fn links_in<'a>(paths: impl Iterator<Item = &'a Path>) -> impl Iterator<Item = &'a Path> {
+    let parts = BTreeSet::from_iter(paths.flat_map(Path::ancestors));
+    parts.into_iter().filter(|it| regrow_nfs::read_link(it).is_ok())
+}
+
 impl Undo {
     /// The highest directory that is not where the job would seek it. `files` are those of archive `cut`, and the job
     /// directory was at `home`. If they `are_copies`, whatever has a directory's path stands for it.
@@ -132,10 +137,12 @@ impl Undo {
         Ok(redirects::decode(&path).map_err(Error::io("read", &path))?.unwrap_or_default())
     }
 
-    /// Call as a leg begins. Each of these `paths`, and of those noted before, must go on leading to what it does now.
+    /// Call as a leg begins. Each of these `paths`, each link on their way, and all that has been noted before must go on
+    /// leading to what it does now.
     pub fn note_places<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> Result<(), Error> {
-        let mut places = self.places()?;
-        for path in BTreeSet::from_iter(places.keys().cloned().chain(paths.map(Into::into))) {
+        let (mut places, paths) = (self.places()?, Vec::from_iter(paths));
+        let new = links_in(paths.iter().copied()).chain(paths.iter().copied());
+        for path in BTreeSet::from_iter(places.keys().cloned().chain(new.map(Into::into))) {
             if let (Some(id), Ok(target)) = (id_at(path.as_ref()), Path::new(&path).canonicalize()) {
                 places.insert(path, Place { id, target: target.into() });
             }
@@ -147,8 +154,7 @@ impl Undo {
     /// Call once the files are back. The next archive will have the paths behind the links.
     pub fn note_links(&self, files: &[OpenFile]) -> Result<(), Error> {
         let directories = self.directories_among(files);
-        let above = BTreeSet::from_iter(directories.keys().flat_map(|it| it.ancestors()));
-        self.note_places(above.into_iter().filter(|it| regrow_nfs::read_link(it).is_ok()))
+        self.note_places(links_in(directories.keys().map(PathBuf::as_path)))
     }
 
     /// The mark which says that the directory now at `present` has been at `path`.
