@@ -2,6 +2,7 @@
  *
  *   passive   tickets, a chain under exclusive locks, and a flag for which each rank watches its own window.
  *             All that is sent, printed and written depends on the order in which targets served.
+ *   mixed     the same, amid synchronous sends, wildcards, polls, a collective in the background and long answers.
  *   active    sums of reals between fences and after MPI_Win_start. The answer is the same in every run.
  *   idle      a ring of ordinary messages, beside a window that nobody uses.
  */
@@ -9,11 +10,12 @@
 
 #include <stddef.h>
 
-enum { CHAIN = 3000 };
+enum { CHAIN = 3000, FIELD = 300000 };
 
 static struct Exposed {
     uint64_t tickets, flag, links, chain[CHAIN];
     double sums[2];
+    unsigned char field[FIELD];
 } *own;
 static MPI_Win window;
 
@@ -61,6 +63,26 @@ static uint64_t passive_round(long round, uint64_t digest) {
     return mix(digest, own->links);
 }
 
+static uint64_t mixed_round(long round, uint64_t digest) {
+    static unsigned char field[FIELD];
+    uint64_t sent = digest, heard, sum;
+    MPI_Request requests[4];
+    MPI_Iallreduce(&sent, &sum, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD, &requests[0]);
+    MPI_Issend(&sent, 1, MPI_UINT64_T, along(2), 1, MPI_COMM_WORLD, &requests[1]);
+    MPI_Irecv(&heard, 1, MPI_UINT64_T, MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, &requests[2]);
+    MPI_Win_lock(MPI_LOCK_SHARED, along(-1), 0, window);
+    MPI_Rget(field, FIELD, MPI_BYTE, along(-1), AT(field), FIELD, MPI_BYTE, window, &requests[3]);
+    for (int index = 0, is_found; index != MPI_UNDEFINED; digest = mix(digest, index + own->tickets)) {
+        if (round % 2) MPI_Waitany(3, requests + 1, &index, MPI_STATUS_IGNORE);
+        else for (is_found = 0; !is_found;) MPI_Testany(3, requests + 1, &index, &is_found, MPI_STATUS_IGNORE);
+        if (index == 2) MPI_Win_unlock(along(-1), window);
+    }
+    REQUIRE(is_filled(field, FIELD, along(-1)), "a long answer is wrong");
+    digest = passive_round(round, mix(digest, heard));
+    MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+    return mix(digest, sum);
+}
+
 static void check_passive(long rounds) {
     MPI_Allreduce(MPI_IN_PLACE, drawn, size, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
     for (uint64_t ticket = 0; ticket < own->tickets; ticket++) drawn[rank] -= mix(0, ticket);
@@ -92,15 +114,18 @@ static uint64_t active_round(long round, uint64_t digest) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 2, "passive|active|idle ROUNDS");
-    int is_passive = !strcmp(argv[1], "passive"), is_active = !strcmp(argv[1], "active");
+    start(&argc, &argv, 2, "passive|mixed|active|idle ROUNDS");
+    int is_mixed = !strcmp(argv[1], "mixed"), is_active = !strcmp(argv[1], "active");
+    int is_passive = is_mixed || !strcmp(argv[1], "passive");
     Length length = length_of(argv[2], 1);
     own = calloc(1, sizeof *own), drawn = calloc(size, sizeof *drawn);
+    fill(own->field, FIELD, rank);
     MPI_Win_create(own, sizeof *own, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
     uint64_t digest = mix(0, rank);
     long round = 0;
     while (has_more(&length, round)) {
-        digest = is_passive ? passive_round(round, digest) : is_active ? active_round(round, digest) : pass_round(digest);
+        if (is_passive) digest = (is_mixed ? mixed_round : passive_round)(round, digest);
+        else digest = is_active ? active_round(round, digest) : pass_round(digest);
         report_progress(++round, length.least);
     }
     MPI_Win_free(&window);

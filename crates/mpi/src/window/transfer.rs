@@ -58,9 +58,12 @@ impl Target {
             bail!(ERR_OP, "One-sided calls take only predefined operations.");
         };
         let shape = &self.region.shape;
+        if self.region.len() == 0 {
+            return Ok(Change::Accumulate(op));
+        }
         op::kernel(op, shape)?;
         let kind = |shape: &Shape| shape.signature.element().map(|it| (it.size(), it.part().is_real()));
-        let operand = operand.filter(|it| op != REPLACE && it.len() > 0 && self.region.len() > 0);
+        let operand = operand.filter(|it| op != REPLACE && it.len() > 0);
         ensure!(
             operand.is_none_or(|operand| kind(&operand.datatype().shape) == kind(shape)),
             ERR_TYPE,

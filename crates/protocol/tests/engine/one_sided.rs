@@ -1,8 +1,8 @@
 //! One-sided messages are served at the same calls in replay, and cost nothing while there are none.
 
-use crate::solo::{Solo, from};
+use crate::solo::{Solo, UNEXPECTED_LIMIT, from, message};
 use regrow_protocol::forecast::Outcomes;
-use regrow_protocol::rank::{Recalled, Report, Stall, Timing};
+use regrow_protocol::rank::{Engine, Recalled, Report, Stall, Timing};
 use regrow_protocol::{ORIGIN, Rank};
 
 fn serving(mut rank: Solo) -> Solo {
@@ -99,4 +99,16 @@ fn a_flood_of_them_does_not_keep_a_wait_from_ending() {
     rank.hear_from([1]);
     rank.engine.take_arrivals(&mut rank.link).unwrap();
     assert_eq!(rank.wait_or_serve(request), Ok(vec![]));
+}
+
+#[test]
+fn polls_that_succeed_leave_a_backlog_with_its_sender() {
+    let mut rank = serving(Solo::plain());
+    (0..1000).for_each(|_| _ = rank.hear_message(1, &message(UNEXPECTED_LIMIT / 100)));
+    for _ in 0..20 {
+        rank.engine.begin();
+        let looked = rank.engine.poll_or_serve(&mut rank.link, false, Engine::poll_nothing);
+        assert_eq!(looked, Ok(Ok(())));
+    }
+    assert!(rank.link.inbox.len() > 700);
 }

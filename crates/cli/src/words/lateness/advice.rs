@@ -16,7 +16,7 @@ impl Source {
         match self {
             Held(Reason::Delivery) => (
                 "sends held after unforeseen receives",
-                "Name the source in place of MPI_ANY_SOURCE, or keep more work in flight, so that nobody waits for each answer",
+                "Name the source in place of MPI_ANY_SOURCE, flush one-sided calls less often, or keep more work in flight, so that nobody waits for each answer",
             ),
             Held(Reason::Choice) => (
                 "sends held after Waitany or Waitsome",

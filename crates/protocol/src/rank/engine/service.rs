@@ -94,9 +94,14 @@ impl<B: Buffer> Engine<B> {
         } else if self.service.has_interrupted {
             return Ok(None);
         } else if !is_blocking {
-            self.take_arrivals(port)?;
+            self.take_within_limit(port)?;
         }
         self.may_serve().then(|| self.serve(port)).transpose()
+    }
+
+    /// No origin is throttled, so a rank that has fallen behind one must take no more than its calls need.
+    fn take_within_limit(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        if self.mailbox.unexpected_bytes > self.unexpected_limit { Ok(()) } else { self.take_arrivals(port) }
     }
 
     #[inline]
@@ -107,7 +112,7 @@ impl<B: Buffer> Engine<B> {
     /// The receipt holds the answers until it is saved, so one covers all that can be had.
     #[cold]
     fn serve(&mut self, port: &mut impl Port) -> Result<Vec<OneSided>, Stall> {
-        self.take_arrivals(port)?;
+        self.take_within_limit(port)?;
         let listed = self.mailbox.list_one_sided(MOST_SOURCES);
         let served = self.mailbox.take_one_sided(&listed);
         self.note_for(Occasion::Other(Reason::Delivery), port, Some(Outcome::Served(listed)));
