@@ -92,9 +92,15 @@ pub fn give_persistent(out: Slot<Request>, start: impl Fn() -> State + 'static) 
 }
 
 /// Keeps a Fortran array section's copy for as long as the request may use it.
-pub fn keep_section(handle: Handle<Request>, section: Section) {
+pub fn keep_section(handle: Handle<Request>, mut section: Section) {
     // A request with no entry is a send that needs it no more.
-    let _ = with(handle, |request| request.sections.push(section));
+    let _ = with(handle, |request| {
+        // A flush completes a one-sided call too, so its result cannot wait for the request.
+        if matches!(request.state, State::Done(_)) {
+            section.copy_out();
+        }
+        request.sections.push(section);
+    });
 }
 
 fn start_one(handle: Handle<Request>) -> Result<()> {

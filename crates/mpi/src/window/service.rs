@@ -86,6 +86,7 @@ pub fn close(win: &Win) {
 /// For a call that waits for nobody, and that a program may repeat until another rank has changed its window.
 pub fn look(win: &Win) {
     if win.len() > 1 {
+        crate::progress::poll_background();
         regrow_rank::serve();
     }
 }

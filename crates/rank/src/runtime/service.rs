@@ -4,7 +4,8 @@ use super::{Interrupted, Runtime};
 use regrow_protocol::rank::{HowMany, OneSided, Query};
 
 /// A program that has looked for one-sided messages this often, with no send or receive between, is waiting for one.
-const LOOKS_OF_A_WAIT: u32 = 4;
+/// Fewer may be one flush for each of its windows.
+const LOOKS_OF_A_WAIT: u32 = 64;
 /// One that does send may be waiting all the same.
 const MOST_UNRECORDED: u32 = 256;
 

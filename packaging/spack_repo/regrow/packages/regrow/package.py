@@ -23,7 +23,7 @@ class Regrow(Package):
     license("Apache-2.0")
     version("main", branch="main")
 
-    # docs/mpi-support.md lists the calls that exist only to be linked, such as one-sided ones.
+    # docs/mpi-support.md lists the calls that exist only to be linked, such as those that spawn.
     provides("mpi@:3.1")
     requires("platform=linux target=x86_64:")
 
