@@ -60,7 +60,7 @@ A lock that was put off overtakes waiting writers. Otherwise it could wait behin
 | MPICH 4.0.2's 437 tests that were excused | 430 pass. Seven need ranks that share memory, and check nothing here |
 | mpi4py's `test_rma`, `test_rma_nb`, `test_win`, `test_msgspec` and `test_util_sync` | pass on three ranks |
 | Debian's OpenCoarrays 2.10.1, on 2 ranks | all 64 tests that pass under MPICH pass |
-| The same on 4 ranks | 57 of 58. `alloc_comp_multidim_shape` was ended after 100 s. On 2 ranks it takes 32 s, and took 49 s under MPICH over TCP on a busier computer |
+| The same on 4 ranks | all 58. `alloc_comp_multidim_shape` is slow at both sizes, and overran a limit of 100 s while the computer was overloaded. Later it took 32 s and 29 s. MPICH over TCP took 49 s on 2 ranks, under load |
 | `tests/programs/one_sided.c` and a coarray loop, with up to three ranks killed each second | eight runs of 25 to 40 s, with 458 kills and 24 lost machines, all right |
 | `regrow-sim --one-sided`, plain, with `--forecasts` and with `--readings` | 1,500 seeds each, with no broken promise. An engine that serves between its last receipt and new ground broke one in 4 of 150 seeds |
 | Debian's NWChem 7.0.2: SCF, MP2 and a DFT gradient of two waters, 4 ranks | survives a lost machine, with MPICH's energies to 11 decimals |

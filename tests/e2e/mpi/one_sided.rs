@@ -27,7 +27,7 @@ fn locks_and_atomics_survive_a_lost_machine_a_zombie_and_a_resume() {
 }
 
 #[test]
-fn they_survive_amid_other_calls_while_answers_fill_the_sender_logs() {
+fn one_sided_calls_survive_amid_other_calls_while_answers_fill_the_sender_logs() {
     let mut job = Job::run("-n 5 --machines 5 --spares 2 --log-memory 8MiB", &rounds("mixed", "100+"));
     job.wait_for_checkpoints(1).kill_rank(1).wait_for_recovery();
     job.wait_for_checkpoints(1).kill_machines(&["m2", "m4"]).wait_for_recovery();
