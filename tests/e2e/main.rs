@@ -42,6 +42,7 @@ mod kill;
 mod last_lines;
 mod late_input;
 mod late_names;
+mod late_times;
 mod lateness;
 mod leases;
 mod limits;

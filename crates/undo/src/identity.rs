@@ -3,7 +3,7 @@
 //! An inode number is not enough, since it is given out again as soon as its file is gone. Device numbers are left out,
 //! since they differ between machines. So only two files of one file system can be told apart.
 
-use rustix::fs::{self, AtFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
@@ -16,6 +16,7 @@ const LUSTRE: i64 = 0x0bd0_0bd0;
 const BCACHEFS: i64 = 0xca45_1a4e;
 const JFS: i64 = 0x3153_464a;
 const GPFS: i64 = 0x4750_4653;
+const GFS2: i64 = 0x0116_1970;
 const CEPH: i64 = 0x00c3_6400;
 
 /// The file systems that only one computer has.
@@ -41,7 +42,10 @@ const SHARED_WITH_HANDLES: [i64; 4] = [libc::NFS_SUPER_MAGIC, LUSTRE, GPFS, CEPH
 
 /// The other kinds that exist to be shared: BeeGFS, PanFS, GFS2, OCFS2, CIFS and SMB 2.
 const OTHER_SHARED: [i64; 6] =
-    [0x1983_0326, 0xaad7_aaea, 0x0116_1970, libc::OCFS2_SUPER_MAGIC, 0xff53_4d42, 0xfe53_4d42];
+    [0x1983_0326, 0xaad7_aaea, GFS2, libc::OCFS2_SUPER_MAGIC, 0xff53_4d42, 0xfe53_4d42];
+
+/// Those whose clients ask the server for a file's times, or hold a lock that keeps others from changing them.
+const SHARED_WITH_TRUE_TIMES: [i64; 5] = [libc::NFS_SUPER_MAGIC, LUSTRE, CEPH, GFS2, libc::OCFS2_SUPER_MAGIC];
 
 /// A kind that is neither this nor an own disk, such as FUSE, may be either.
 pub fn is_shared(system: i64) -> bool {
@@ -128,6 +132,35 @@ pub fn refresh(file: impl AsFd) -> Result<u64> {
         regrow_nfs::bypass_cache(file.as_fd())?;
     }
     Ok(size)
+}
+
+/// The status of `file`, for whoever takes its times as proof that it has not changed.
+///
+/// A node of GPFS may show them as they were minutes ago, until it has used the file itself. So wherever another computer's
+/// change is not known to show at once, this first reads the end of the file, or lists the directory.
+pub fn status_with_true_times(file: BorrowedFd) -> Result<Statx> {
+    let look = |sync| fs::statx(file, c"", AtFlags::EMPTY_PATH | sync, StatxFlags::BASIC_STATS);
+    let (status, system) = (look(AtFlags::empty())?, system_of(file));
+    let may_lag =
+        |it| (is_shared(it) || it == libc::FUSE_SUPER_MAGIC) && !SHARED_WITH_TRUE_TIMES.contains(&it);
+    let kind = FileType::from_raw_mode(status.stx_mode.into());
+    if !system.is_ok_and(may_lag) || !matches!(kind, FileType::RegularFile | FileType::Directory) {
+        return Ok(status);
+    }
+    let use_through = |table: &str| {
+        let path = format!("/proc/{table}/fd/{}", file.as_raw_fd());
+        let own = fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+        match kind {
+            FileType::Directory => fs::Dir::new(own)?.next().transpose().map(drop),
+            _ => rustix::io::pread(own, &mut [0; 2], status.stx_size.saturating_sub(1)).map(drop),
+        }
+    };
+    // To close it among the program's descriptors would drop its locks. A file that cannot be read is no input of the job's.
+    let _ = match crate::is_recorders_thread() {
+        true => use_through("thread-self"),
+        false => crate::run_apart(|| use_through("self")),
+    };
+    look(AtFlags::STATX_FORCE_SYNC)
 }
 
 /// The length of a regular file, as its server has it. GlusterFS answers from its cache until the file has been synced,

@@ -10,7 +10,7 @@ use crate::copies::OpenFile;
 use crate::identity::FileId;
 use crate::record::{Record, Was};
 use crate::{Error, Undo, as_path, directory, record, search, undo_log};
-use rustix::fs::{self, AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -71,7 +71,7 @@ pub(crate) fn hash(file: BorrowedFd, piece: u64, size: u64) -> Result<u128> {
 impl Input {
     /// How `file` is now. Nothing is read.
     pub fn of(file: BorrowedFd, id: FileId) -> Result<Input> {
-        let it = fs::statx(file, c"", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS)?;
+        let it = crate::identity::status_with_true_times(file)?;
         let version = (it.stx_size, it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec);
         Ok(Input { id, version, changed: (it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec), digest: None })
     }

@@ -1,5 +1,5 @@
 //! When a file's time proves that it has not changed. The clock of files moves in steps, of a whole second on Lustre,
-//! and a change within the same step leaves the time as it was.
+//! and a change within the same step leaves the time as it was. The time must be from [`regrow_undo::identity::status_with_true_times`].
 
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;

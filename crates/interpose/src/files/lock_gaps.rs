@@ -9,13 +9,14 @@ use super::change::{ATTRIBUTES, TIMES, at};
 use super::claims::{Action, Claim, Key, Log, Tick, key};
 use super::file_times::{FileTime, SKEW, calendar};
 use super::location::{Location, reopen};
-use super::table::{Found, Kind, State, Version, examine, inode_of, time_of, version, version_of};
+use super::table::{Found, Kind, State, Version, inode_of, time_of, version, version_of};
 use super::{Place, flags_of, second_place, show};
 use crate::syscall::{Syscall, borrow};
 use crate::{Session, doubt};
 use regrow_shm::{Board, fd};
+use regrow_undo::identity::status_with_true_times;
 use regrow_undo::inputs::Input;
-use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{Mode, OFlags, Statx};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -161,7 +162,7 @@ fn find_intruded<'a>(
     file: BorrowedFd,
     is_cleared: impl Fn(&Entry) -> bool,
 ) -> Result<(Option<Intrusion<'a>>, Option<Entry>)> {
-    let status = examine(file, b"")?;
+    let status = status_with_true_times(file)?;
     let meets_a_gap =
         |time: FileTime| gaps.iter().any(|gap| time.end() > gap.start.time && time.0 < gap.end + SKEW);
     // `mv`, `cp -p` and `rsync` leave an old time of modification.
@@ -288,8 +289,8 @@ impl Session<'_> {
     pub(super) fn see(&mut self, fd: RawFd) -> Option<Seen> {
         let moment = Moment { tick: self.new_tick(), time: calendar(), earlier_leg: None };
         // NFS's cache may lack what other ranks have written beside a locked range. Their claims are from before the moment.
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
-        let version = version_of(&rustix::fs::statx(borrow(fd), "", flags, StatxFlags::BASIC_STATS).ok()?);
+        regrow_nfs::refresh_at(borrow(fd), b"").ok()?;
+        let version = version(borrow(fd))?;
         let is_proof = version.0 == 0 || time_of(version).is_proof();
         let digest = (!is_proof).then(|| digest(fd, version.0)).flatten();
         self.renew_locks(fd);

@@ -1,10 +1,13 @@
 //! Finds the pages of a mapping that have changed since they were last recorded.
 
 use super::file_times::FileTime;
-use super::table::{Inode, inode_of};
+use super::location::Location;
+use super::table::{Inode, examine, inode_of};
 use crate::syscall::{Syscall, buffer};
 use libc::*;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use regrow_undo::identity::status_with_true_times;
+use rustix::fs::{CWD, Mode, OFlags};
+use std::os::fd::AsFd;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,8 +18,13 @@ const YOUNG: Duration = Duration::from_secs(2);
 /// A file's inode, size and time of change.
 type Stamp = (Inode, u64, FileTime);
 
-fn stamp(path: &[u8]) -> Option<Stamp> {
-    let status = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::BASIC_STATS).ok()?;
+fn stamp(at: &Location) -> Option<Stamp> {
+    let open = || rustix::fs::open(&at.path[..], OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let status = match at.host {
+        Some(_) => examine(CWD, &at.path),
+        None => open().and_then(|file| status_with_true_times(file.as_fd())),
+    };
+    let status = status.ok()?;
     Some((
         inode_of(&status),
         status.stx_size,
@@ -60,16 +68,16 @@ impl Pages {
         is_due
     }
 
-    /// The pages that differ, by their numbers. `call` mapped the file `inode`, which was at `path`.
+    /// The pages that differ, by their numbers. `call` mapped the file `inode`, which was `at` that place.
     pub fn changes(
         &mut self,
         call: Syscall,
         inode: Inode,
-        path: &[u8],
+        at: &Location,
         is_stored_into: impl FnOnce() -> rustix::io::Result<bool>,
     ) -> rustix::io::Result<Vec<(usize, Vec<u8>)>> {
         if !self.is_changing {
-            let now = stamp(path).filter(|now| now.0 == inode);
+            let now = stamp(at).filter(|now| now.0 == inode);
             self.is_changing = now.is_none_or(|now| *self.stamp.get_or_insert(now) != now);
             if self.is_old && !self.is_changing {
                 return Ok(Vec::new());

@@ -653,7 +653,7 @@ impl Session<'_> {
         let pages = mapping.pages.as_mut().expect("it is followed");
         let changes = self.persist("read a file that it has mapped", |log| {
             let is_stored_into = || log.may_be_stored_into(mapping.file.at.key());
-            pages.changes(mapping.call, mapping.inode, &mapping.file.at.path, is_stored_into)
+            pages.changes(mapping.call, mapping.inode, &mapping.file.at, is_stored_into)
         });
         if pages.take_sync()
             && let Some(file) = mapping.file_now()

@@ -13,8 +13,8 @@ use crate::Session;
 use crate::outage::is_outage;
 use crate::syscall::{Returned, Syscall};
 use libc::*;
-use regrow_undo::identity::FileId;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use regrow_undo::identity::{FileId, status_with_true_times};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -99,8 +99,7 @@ pub(super) fn unless_absent<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 fn modified(directory: BorrowedFd) -> Result<Option<(i64, u32)>> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
-    let status = rustix::fs::statx(directory, c"", flags, StatxFlags::MTIME);
+    let status = regrow_nfs::refresh_at(directory, b"").and_then(|()| status_with_true_times(directory));
     unless_absent(status.map(|it| (it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec)))
 }
 

@@ -402,7 +402,8 @@ impl Session<'_> {
     fn describe(&mut self, file: BorrowedFd) -> Option<(Found, Inode)> {
         let path = super::path_of(file.as_raw_fd());
         let doing = format!("identify {}", show(&path));
-        let status = self.despite_outage(&doing, || examine(file, b"")).ok()?;
+        let status =
+            self.despite_outage(&doing, || regrow_undo::identity::status_with_true_times(file)).ok()?;
         let flags = rustix::fs::fcntl_getfl(file).ok()?.bits() as i32;
         let system = self.persist(&doing, |_| regrow_undo::identity::system_of(file));
         let is_protected = || {

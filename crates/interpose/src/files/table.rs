@@ -9,7 +9,7 @@ use super::locks::Held;
 use super::scratch::Attributes;
 use super::write::Written;
 use devices::{Device, Devices};
-use regrow_undo::identity::is_hidden;
+use regrow_undo::identity::{is_hidden, status_with_true_times};
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ pub fn is_listed(fd: RawFd) -> bool {
 /// A device and an inode number.
 pub type Inode = (u64, u64);
 
-/// An empty path means `directory` itself. A symbolic link is not followed.
+/// An empty path means `directory` itself. A symbolic link is not followed. The times may be late: see [`version`].
 pub fn examine(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<Statx> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW;
     rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS)
@@ -61,7 +61,7 @@ pub fn time_of((_, seconds, nanoseconds): Version) -> FileTime {
 }
 
 pub fn version(file: BorrowedFd) -> Option<Version> {
-    examine(file, b"").ok().as_ref().map(version_of)
+    status_with_true_times(file).ok().as_ref().map(version_of)
 }
 
 pub fn version_of(status: &Statx) -> Version {

@@ -13,7 +13,7 @@ use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
-use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, system_of};
+use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, status_with_true_times, system_of};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
@@ -109,8 +109,11 @@ pub fn source(call: Syscall) -> Option<(RawFd, usize)> {
 }
 
 fn version(directory: RawFd, path: &[u8]) -> Key {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
-    let status = rustix::fs::statx(at(directory), path, flags, StatxFlags::BASIC_STATS).ok();
+    let look =
+        |file: BorrowedFd| regrow_nfs::refresh_at(file, b"").and_then(|()| status_with_true_times(file));
+    let open = || rustix::fs::openat(at(directory), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let status =
+        if path.is_empty() { look(at(directory)) } else { open().and_then(|it| look(it.as_fd())) }.ok();
     // An open file has been identified. Two programs of one package may have the same length and time, and each computer its own inodes.
     let mut head = vec![0; if path.is_empty() { 0 } else { 1024 }];
     if !path.is_empty() && status.is_some_and(|it| u32::from(it.stx_mode) & S_IFMT == S_IFREG) {
