@@ -94,10 +94,9 @@ fn known_issue_a_rank_survives_a_failure_while_it_listens_on_a_local_socket() {
 }
 
 #[test]
-#[should_panic(expected = "the input has another inode")]
-fn known_issue_a_closed_input_on_every_computers_disk_keeps_its_inode_number() {
-    let stage = "ssh a touch /mnt/other; for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
-    assert_exits_on_hosts(0, stage, "inodes", MOVES[0]);
+fn closed_files_on_own_disks_keep_their_inode_numbers_and_no_other_file_gets_one() {
+    let stage = "ssh a touch /mnt/first; for it in a b c d; do ssh $it 'echo 0 >/mnt/f; echo 0 >/mnt/g; echo 0 >/mnt/h'; done";
+    MOVES.into_iter().for_each(|commands| assert_exits_on_hosts(0, stage, "inodes", commands));
 }
 
 #[test]

@@ -134,11 +134,25 @@ static void listening(void) {
     await("go");
 }
 
+static ino_t inode_at(const char *path) {
+    struct stat status;
+    CHECK(stat(path, &status) == 0);
+    return status.st_ino;
+}
+
+/* On the next computer, `h` has the number that `g` had on the first. */
 static void inodes(void) {
-    struct stat before, after;
-    CHECK(stat("/mnt/f", &before) == 0);
+    struct stat opened, made;
+    ino_t examined = inode_at("/mnt/f");
+    int file = open("/mnt/g", O_RDONLY);
+    CHECK(fstat(file, &opened) == 0 && close(file) == 0);
+    file = creat("/mnt/new", 0644);
+    CHECK(write(file, "1", 1) == 1 && fstat(file, &made) == 0 && close(file) == 0 && rename("/mnt/new", "/mnt/own") == 0);
     await("go");
-    REQUIRE(stat("/mnt/f", &after) == 0 && after.st_ino == before.st_ino, "the input has another inode");
+    REQUIRE(inode_at("/mnt/f") == examined && inode_at("/mnt/g") == opened.st_ino, "the input has another inode");
+    REQUIRE(inode_at("/mnt/own") == made.st_ino, "the file that has followed the rank has another inode");
+    REQUIRE(inode_at("/mnt/h") != opened.st_ino, "two files have one inode");
+    CHECK(unlink("/mnt/own") == 0);
 }
 
 static void bound_late(void) {

@@ -4,7 +4,7 @@
 use super::MOST_RECORDED;
 use super::table::{Kind, State};
 use crate::Session;
-use crate::route::renumbering::renumber;
+use crate::route::renumbering::{recount_links, renumber};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::*;
@@ -53,41 +53,52 @@ impl Session<'_> {
         };
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
         let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
-        let (result, len, device) = self.remember_filling(asked.question, &mut answer, |session, answer| {
-            session.require_all(asked);
-            session.refuse_if_missed(call);
-            let mut make = || {
-                if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
-                    let call = call.with(argument, answer.as_mut_ptr() as usize);
-                    return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
-                }
-                let result = call.execute();
-                // SAFETY: the kernel has just used this buffer.
-                let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
-                answer[..given.len()].copy_from_slice(given);
-                result
-            };
-            let result = match place {
-                Some(place) => session.look_for_program(|| call.path(place.argument), make),
-                None if matches!(call.number, SYS_fstat | SYS_getdents64) => {
-                    session.look_for_program(|| b"an open file", make)
-                }
-                None => make(),
-            };
-            let len = match filled {
-                _ if result < 0 => 0,
-                Filled::Whole(..) => room,
-                Filled::Counted(_) => room.min(result as usize),
-            };
-            session.wait_out("read JOB/undo", |_| {
-                let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
-                crate::undoing::times::show(&board, call.number, &mut answer[..len])
+        let (result, len, device, sighting) =
+            self.remember_filling(asked.question, &mut answer, |session, answer| {
+                session.require_all(asked);
+                session.refuse_if_missed(call);
+                let mut make = || {
+                    if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
+                        let call = call.with(argument, answer.as_mut_ptr() as usize);
+                        return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
+                    }
+                    let result = call.execute();
+                    // SAFETY: the kernel has just used this buffer.
+                    let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
+                    answer[..given.len()].copy_from_slice(given);
+                    result
+                };
+                let result = match place {
+                    Some(place) => session.look_for_program(|| call.path(place.argument), make),
+                    None if matches!(call.number, SYS_fstat | SYS_getdents64) => {
+                        session.look_for_program(|| b"an open file", make)
+                    }
+                    None => make(),
+                };
+                let len = match filled {
+                    _ if result < 0 => 0,
+                    Filled::Whole(..) => room,
+                    Filled::Counted(_) => room.min(result as usize),
+                };
+                session.wait_out("read JOB/undo", |_| {
+                    let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+                    crate::undoing::times::show(&board, call.number, &mut answer[..len])
+                });
+                let table = &mut session.outside.files.table;
+                let mut real = (0, 0);
+                let shown = renumber(call.number, &mut answer[..len], |inode| {
+                    real = inode;
+                    table.shown(inode)
+                });
+                let at = place.map(|it| (super::change::at(it.directory), call.path(it.argument)));
+                let sighting =
+                    at.zip(shown).and_then(|(at, shown)| table.numbers.introduce_at(at, real, shown));
+                ((result, len, shown.and_then(|(device, _)| table.devices.introduce(device)), sighting), len)
             });
-            let table = &mut session.outside.files.table;
-            let shown = renumber(call.number, &mut answer[..len], |inode| table.shown(inode));
-            ((result, len, shown.and_then(|(device, _)| table.devices.introduce(device))), len)
-        });
-        self.outside.files.table.devices.learn(device);
+        let table = &mut self.outside.files.table;
+        table.devices.learn(device);
+        table.numbers.learn(sighting);
+        recount_links(call.number, &mut answer[..len], |shown, links| table.links(shown, links));
         // SAFETY: the kernel would have filled this much of the buffer.
         let given = unsafe { buffer(call.args[argument], len) };
         given.copy_from_slice(&answer[..given.len()]);

@@ -327,6 +327,7 @@ impl Session<'_> {
 
     /// Replay has ended, perhaps on another computer.
     pub(super) fn put_back_carried_files(&mut self) {
+        self.outside.files.table.numbers.find_again();
         if self.outside.files.carried.0.is_empty() || board().ranks_here() == 0 {
             return;
         }

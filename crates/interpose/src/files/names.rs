@@ -180,6 +180,7 @@ impl Session<'_> {
             self.outside.files.own_disk.forget(&name.path());
             self.outside.files.carried.forget(&name.path());
             self.outside.files.put_off.forget(&name.path());
+            self.outside.files.table.numbers.forget(&name.path());
         }
         result
     }
@@ -206,6 +207,7 @@ impl Session<'_> {
         self.follow_socket(&old, &new);
         let files = &mut self.outside.files;
         files.carried.rename(&old, &new, swaps);
+        files.table.numbers.rename(&old, &new, swaps);
         if !swaps {
             files.own_disk.forget(&old);
             files.put_off.rename(&old, &new);

@@ -78,6 +78,7 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
         offset: 0,
         shown: (0, 0),
         device: None,
+        sighting: None,
         digest: None,
         is_linkable: false,
         version: Default::default(),
@@ -369,6 +370,7 @@ impl Session<'_> {
         let files = &mut self.outside.files;
         files.is_detached |= inode.is_none();
         files.table.devices.learn(found.device.take());
+        files.table.numbers.learn(found.sighting.take());
         let state = if inode.is_some() { State::Attached } else { State::Detached };
         let same = files.table.select(|file| found.kind == Kind::Removed && file.found.shown == found.shown);
         let attributes = same.first().and_then(|&other| files.table[other].attributes.clone());
@@ -440,6 +442,9 @@ impl Session<'_> {
         }
         let digest = may_be_copied.then(|| files.own_disk.digest(at.id, file)).flatten();
         let shown = files.table.shown(inode_of(&status));
+        let is_named = at.host.is_some() && status.stx_nlink > 0;
+        let sighting =
+            is_named.then(|| files.table.numbers.introduce(&at.path, inode_of(&status), shown)).flatten();
         let mut found = Found {
             kind,
             at,
@@ -448,6 +453,7 @@ impl Session<'_> {
             offset: 0,
             shown,
             device: files.table.devices.introduce(shown.0),
+            sighting,
             digest,
             is_linkable: false,
             version: super::table::version_of(&status),

@@ -228,7 +228,8 @@ impl Session<'_> {
             {
                 self.halt_for_scratch(fd, errno);
             }
-            self.outside.files.table[fd].state = State::Scratch;
+            let file = &mut self.outside.files.table[fd];
+            (file.state, file.links) = (State::Scratch, None);
             // No other machine has it, so NFS's cache cannot be stale.
             let flags = OFlags::from_bits_retain(self.outside.files.table[fd].found.flags as u32);
             let _ = rustix::fs::fcntl_setfl(borrow(fd), flags - OFlags::DIRECT);

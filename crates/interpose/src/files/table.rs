@@ -2,6 +2,7 @@
 //! the kernel knows only placeholders. The working directory is one of them, under the number `AT_FDCWD`.
 
 mod devices;
+mod numbers;
 
 use super::file_times::FileTime;
 use super::location::Location;
@@ -9,6 +10,7 @@ use super::locks::Held;
 use super::scratch::Attributes;
 use super::write::Written;
 use devices::{Device, Devices};
+use numbers::{Numbers, Sighting};
 use regrow_undo::identity::{is_hidden, status_with_true_times};
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,8 @@ pub struct Found {
     pub shown: Inode,
     /// Its file system, if no earlier receipt has had that.
     pub device: Option<Device>,
+    /// Likewise where it is, if that is on an own disk.
+    pub sighting: Option<Sighting>,
     /// Of the contents, if it is on a machine's own disk and the rank might have to use another machine's copy.
     pub digest: Option<u128>,
     /// It has no name yet, and may be given one.
@@ -112,6 +116,8 @@ pub struct File {
     pub written: Option<Written>,
     /// Of a file or directory that has no name, when it lost that or at the latest capture.
     pub attributes: Option<Attributes>,
+    /// How many links a scratch file was first shown with. NFS leaves it one, and a successor may have to make it elsewhere.
+    pub links: Option<u32>,
     /// At the latest capture, if it was then still at its path.
     pub captured_version: Option<Version>,
     /// Its last path before a file server's client gave it a hidden name, which goes with this process.
@@ -140,6 +146,7 @@ impl File {
             locks: Held::default(),
             written: None,
             attributes: None,
+            links: None,
             captured_version: None,
             former_path: None,
             is_lost: false,
@@ -189,6 +196,7 @@ pub struct Table {
     /// The numbers of the rank's own semaphores. The C library remembers those, as if their files were open.
     pub reserved: Vec<Inode>,
     pub devices: Devices,
+    pub numbers: Numbers,
 }
 
 impl Table {
@@ -254,11 +262,25 @@ impl Table {
         if let Some(file) = self.files.values().find(|file| file.inode == inode) {
             return file.found.shown;
         }
+        let is_open =
+            |shown| self.reserved.contains(&shown) || self.files.values().any(|it| it.found.shown == shown);
+        if let Some(shown) = self.numbers.shown(inode).filter(|&shown| !is_open(shown)) {
+            return shown;
+        }
         let mut shown = (self.devices.shown(inode.0), inode.1);
-        while self.reserved.contains(&shown) || self.files.values().any(|file| file.found.shown == shown) {
+        while is_open(shown) || self.numbers.is_taken(shown) {
             shown.1 = shown.1.wrapping_add(1 << 56);
         }
         shown
+    }
+
+    /// Live or in replay: what to tell the program of the file that it knows as `shown`, which has been found with `links`.
+    pub fn links(&mut self, shown: Inode, mut links: u32) -> u32 {
+        for file in self.files.values_mut().filter(|it| it.state == State::Scratch && it.found.shown == shown)
+        {
+            links = *file.links.get_or_insert(links);
+        }
+        links
     }
 }
 

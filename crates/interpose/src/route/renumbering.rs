@@ -5,6 +5,7 @@
 use crate::syscall::{Returned, Syscall, buffer};
 use libc::*;
 use std::collections::BTreeMap;
+use std::mem::offset_of;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// For calls that are not recorded: each real number that is shown as another, above that other. A zero ends the list.
@@ -43,6 +44,15 @@ pub fn renumber(
             _ => None,
         }
     }
+}
+
+/// Likewise replaces the count of links, given the numbers that are there and that count.
+pub fn recount_links(number: i64, answer: &mut [u8], links: impl FnOnce((u64, u64), u32) -> u32) {
+    let Some(shown) = renumber(number, answer, |shown| shown) else { return };
+    // The count comes first within a wider field.
+    let at = if number == SYS_statx { offset_of!(statx, stx_nlink) } else { offset_of!(stat, st_nlink) };
+    let count = answer[at..].first_chunk_mut().expect("it is within the structure");
+    *count = links(shown, u32::from_le_bytes(*count)).to_le_bytes();
 }
 
 /// For a call that has no receipt, by the rank or a fork of it. It has been made if there is a `result`. A file of the
