@@ -14,7 +14,7 @@ Only the chosen ones were built.
 | The kernel's lock | NFS 3 keeps a lost machine's for good |
 | A symbolic link as a lock | A late removal would end another rank's turn, and a late creation would never be ended |
 | A hard link from the incarnation's own directory, which is renamed back there | Chosen. A successor removes that directory, and both late calls then fail |
-| `RLIMIT_FSIZE` around the append, which the kernel applies after it has learnt the end | Chosen |
+| `RLIMIT_FSIZE` around the append, which the kernel applies after it has learnt the end | Built, and later deleted: see below |
 
 A turn passes to the successor. So the lost machine's bytes can only land on the same bytes, and the other appenders wait for the recovery.
 
@@ -35,9 +35,12 @@ A file's only appender asks for one more attribute each time. Once there are two
 ## What remains
 
 - Unwatched programs, and handlers that interrupt Regrow, take no turns.
-- The limit binds every thread, and cuts an append in two if another program's comes just before it. So it is set only if the client may have to ask. To set it more often [tore lines](bugs/neighbours-append-cuts-a-ranks-line-in-two.md). A machine that freezes for seconds just inside any other append, and is then cut off, can still make it twice.
+- An append that a lost machine had under way can land at a later end. It is [watched, and fenced or doubted](unfinished-changes.md).
 
-Three more ways to stop that were weighed, and none was built:
+## The limit that was deleted
+
+The limit bound every thread, and cut an append in two if another program's came just before it. So it was set only if the client might have to ask. To set it more often [tore lines](bugs/neighbours-append-cuts-a-ranks-line-in-two.md).
+That left two wrong results: torn lines on a mount that caches no attributes, and a second append by a machine that froze for seconds just inside any other. Three more ways to stop that were weighed, and none was built:
 
 | Option | Why not |
 |---|---|

@@ -1,5 +1,7 @@
 # Calls in flight on NFS
 
+The same now holds [on every file system](unfinished-changes.md), with more proofs that a call is over.
+
 ## The problem
 
 A machine that is cut off keeps sending its last request. That lands when the link heals, also after the job has ended, and a write or a rename does so even if its process was killed.
@@ -41,4 +43,4 @@ If one of them has changed those bytes, the fence therefore needs proof that no 
 - A program outside the job that has a fenced file open keeps the old one.
 - A late write that a rank has read halts the job, or leaves a doubt.
 - A resume knows only the claim of a rank that got no successor, and the path that a child or a script was changing. It can then doubt, but neither repair nor fence.
-- Only a job directory on NFS hears of computers, and two computers must not have one name.
+- Two computers must not have one name.

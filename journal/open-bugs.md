@@ -18,7 +18,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 
 - A launcher that is cut off from the job directory too. `faults::network` demands its 70, since a job that is gone looks the same.
 - A `TMPDIR` that only other computers cannot make.
-- On NFS: an append after a freeze, which must strike within microseconds of one call, and what is left of the wait of 90 s. A deleted scratch file can also [show no link](bugs/scratch-file-shows-no-link-on-nfs.md) after a restore. These need the emulated computer.
+- On NFS: what is left of the wait of 90 s. That needs the emulated computer.
 - A paused machine's lock on another file server than the job directory's, which needs two servers.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - The last call of a resume that is cut off, and a line that is appended just as a resume cuts a common log.

@@ -35,6 +35,8 @@ It stops looking once it has changed the file in another way, as by emptying it 
 
 ## What no software can cover
 
+This section and the next are how it was seen then. A doubt and a fence at the job's end [have since closed these gaps](../unfinished-changes.md).
+
 Take two runs. In one, a machine loses its power just before its write. In the other it freezes at the same instruction, and wakes at a time T. Until T, no other machine
 and no file can tell them apart. The first must end with the right answer, at some time E. So the second ends likewise at E, whenever T is later than E. The write
 then needs no further instruction of Regrow's to land, and no process of the job is left to mend it or to change the exit code.

@@ -12,8 +12,10 @@ The file is [made again on the server](scratch-file-moves-from-nfs-to-a-small-di
 By the code, it shows none only if no file can be made in its directory any more, so that it is made in `/var/tmp` or in memory. That was not tried.
 To show no link for every scratch file would mend that. But it would change what every run on NFS sees, and differ from MPICH there. It was not built.
 
-**Still open,** for that case.
+## Fix
+
+A scratch file keeps the count of links that the rank was first shown, which replay learns from the receipt of that `fstat`. So a run on NFS still sees what it sees under MPICH.
 
 ## Test
 
-None.
+`tests/emulated/cases/scratch-links.sh`, in which the directory is write-protected before the rank is killed.

@@ -23,6 +23,35 @@ fn with_openmp_threads_it_survives_losing_two_machines() {
     outcome.assert_same_as(&coast(&format!("--tides {}", hours(&outcome.stdout) / 12)).answer(1));
 }
 
+/// Rank 0 writes the files, and spends most of its time on that. Its machine is killed and paused by turns.
+#[test]
+fn it_ends_with_the_files_of_an_undisturbed_run_after_losing_its_writers_machine_twenty_times() {
+    let coast = |length: &str| Program::coast(&format!("--cells 16 --history out {length}"));
+    let hours = |stdout: &str| stdout.lines().filter(|line| line.starts_with("hour")).count();
+    let await_progress = |job: &mut Job| {
+        let before = hours(&job.stdout());
+        job.wait("three more hours", |job| (hours(&job.stdout()) >= before + 3).then_some(()));
+    };
+    let mut job = Job::run("-n 2 --machines 6 --checkpoint-every 500ms", &coast("--until stop"));
+    for loss in 0..20 {
+        await_progress(&mut job);
+        let name =
+            job.wait_until("two machines to spare", |it| it.can_lose == 2).ranks[0].machine.clone().unwrap();
+        if loss % 2 == 0 {
+            job.kill_machines(&[&name]).wait_for_recovery();
+            job.start_node(&name, "");
+        } else {
+            job.pause_machine(&name).wait_until("its loss", |it| !it.is_up(&name));
+            await_progress(&mut job);
+            job.resume_machines();
+        }
+        job.wait_until("the machine to return", |it| it.is_up(&name));
+    }
+    let outcome = job.stop();
+    let calm = Job::run("-n 1 --protection off", &coast(&format!("--tides {}", hours(&outcome.stdout) / 12)));
+    outcome.assert_same_files_as(&calm.finish());
+}
+
 #[test]
 fn an_io_server_writes_the_models_own_files_though_either_side_is_killed() {
     let server = Program::coast_server();

@@ -191,10 +191,9 @@ fn a_late_write_that_lands_after_a_resume_is_noticed() {
     assert_halts_or_leaves(job, "lane\n");
 }
 
-/// Guarantees assume that a silent machine is fenced. No rank of the new leg has replayed that write, so none knows its bytes.
+/// No rank of the new leg has replayed that write, so none knows its bytes.
 #[test]
-#[should_panic(expected = "the late call went unnoticed")]
-fn known_issue_an_unfenced_machines_write_lands_after_a_resume_from_an_older_archive() {
+fn a_write_that_lands_after_a_resume_from_an_older_archive_leaves_a_doubt() {
     let options = "-n 1 --machines 5 --archive-every 1s";
     let mut job = Job::init(options, &Program::new("paused.c", "overwrite"));
     job.start_nodes(5).wait_for_file("ready").wait_for_archive();
@@ -210,14 +209,19 @@ fn known_issue_an_unfenced_machines_write_lands_after_a_resume_from_an_older_arc
     assert!(freeze.wait().unwrap().success());
     job.wait("the late call", |job| (read_to_string(job.path("log")).ok()? == "line\n").then_some(()));
     daemon.signal(Signal::CONT);
-    assert_halts_or_leaves(job, "lane\n");
+    assert_doubts(job, "log when it was lost");
 }
 
-/// Guarantees assume that a silent machine is fenced. Nobody writes the call down, and the bytes were known only to the
-/// successor that has failed.
+/// For a job whose first launcher is not the test's.
+fn assert_doubts(mut job: Job, words: &str) {
+    job.tell("stop").wait_to_see("the end", |it| it.state == "finished");
+    let (code, said) = job.command("attach job");
+    assert!(code == 1 && said.contains(words), "the late call went unnoticed, with code {code}: {said}");
+}
+
+/// Nobody writes the call down, and the bytes were known only to the successor that has failed.
 #[test]
-#[should_panic(expected = "the late call went unnoticed")]
-fn known_issue_an_unfenced_machines_write_lands_unrecorded_after_its_successor_has_failed_too() {
+fn a_late_write_that_lands_unrecorded_after_its_successor_has_failed_too_is_noticed() {
     let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
     let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
     let daemon = pause_daemon(job.wait_for_file("frozen"));
@@ -286,21 +290,114 @@ fn a_write_that_had_landed_before_the_pause_does_not_halt_the_job() {
     }
 }
 
-/// Guarantees assume that a silent machine is fenced. Nothing of the job is left that could notice.
-#[test]
-#[should_panic(expected = "the finished file was spoilt")]
-fn known_issue_an_unfenced_machines_write_lands_after_the_job_has_ended() {
+/// Lets the call land when nothing of the job is left that could notice. Returns the job's code and words, and then the file.
+fn land_after_the_end(how: &str, text: &str, before_the_end: impl FnOnce(&Job)) -> ((i32, String), String) {
     // A launcher would kill the frozen machine as it ends, which it could not do to a real one.
-    let mut job = Job::init(FIVE, &Program::new("paused.c", "overwrite"));
+    let mut job = Job::init(FIVE, &Program::new("paused.c", how));
     job.start_nodes(5).attach();
-    let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+    let (process, mut freeze) = freezer_at(&mut job, "last", text);
+    let mut freeze = freeze.stdin(Stdio::piped()).spawn().unwrap();
     let daemon = pause_daemon(job.wait_for_file("frozen"));
-    job.wait_for_file("done").tell("stop").wait_to_see("the end", |it| it.state == "finished");
-    assert!(freeze.wait().unwrap().success());
-    let note = job.path("job/claims/late-0");
-    (0..6000).take_while(|_| !note.exists()).for_each(|_| sleep(Duration::from_millis(10)));
+    before_the_end(job.wait_for_file("done"));
+    job.tell("stop").wait_to_see("the end", |it| it.state == "finished");
+    assert!(process.is_alive() && freeze.wait().unwrap().success());
+    let ending = job.command("attach job");
     daemon.signal(Signal::CONT);
-    assert_eq!(read_to_string(job.path("log")).unwrap(), "lane\n", "the finished file was spoilt");
+    (ending, read_to_string(job.path("log")).unwrap())
+}
+
+#[test]
+fn a_write_an_append_or_a_truncation_that_lands_after_the_end_misses_the_file() {
+    for (how, text, right) in
+        [("overwrite", "line", "lane\n"), ("append", "line", "line\n"), ("empty", "truncate", "line\n")]
+    {
+        let ((code, said), log) = land_after_the_end(how, text, |_| ());
+        assert_eq!((code, &*log), (0, right), "the finished file was spoilt by {how}: {said}");
+    }
+}
+
+#[test]
+fn a_late_write_to_a_file_that_cannot_be_fenced_leaves_a_doubt_only_if_it_could_do_harm() {
+    for (how, right) in [("overwrite", 1), ("append", 1), ("write", 0)] {
+        let link = |job: &Job| std::fs::hard_link(job.path("log"), job.path("second")).unwrap();
+        let ((code, said), _) = land_after_the_end(how, "line", link);
+        assert_eq!((code, said.contains("log when it was lost")), (right, right == 1), "{how}: {said}");
+    }
+}
+
+#[test]
+fn a_late_write_to_a_file_that_the_job_has_replaced_leaves_no_doubt() {
+    let ((code, said), log) = land_after_the_end("replace", "line", |_| ());
+    assert_eq!((code, &*log), (0, "next\n"), "{said}");
+}
+
+/// The rank freezes inside a write on the computer `a`, whose processes no other can see, to a shared file system that is not NFS.
+/// Its successor writes over that, and then come `commands`.
+fn assert_says_after_freeze_elsewhere(commands: &str, expected: &[&str]) {
+    let [paused, freeze] = ["paused.c", "freeze.c"].map(|it| Program::new(it, "").path.display().to_string());
+    let wrapper = format!("echo waiting for go; exec {paused} overwrite");
+    let commands = format!(
+        r#"await '[ -e ready ]'; rank=$(<ready); daemon=$(cut -d' ' -f4 /proc/$rank/stat)
+        mkfifo /srv/thaw; {freeze} $rank last line </srv/thaw & thawed=$!; exec 4>/srv/thaw
+        await '[ -e frozen ]'; kill -STOP $daemon; await '[ -e done ]'; thaw() {{ exec 4>&-; wait $thawed; echo "log $(<log)"; }}
+        finished() {{ touch stop; await "regrow status job --json | grep -q state.:.finished"; }}
+        {commands}"#
+    );
+    let options = "-n 1 -k 2 --checkpoint-every 1h --host-list 'a,b,c,d spare'";
+    crate::own_disks::assert_says_after(
+        "ln -s $PWD/out /srv/shared; cd /srv/shared",
+        options,
+        &wrapper,
+        "",
+        &commands,
+        expected,
+    );
+}
+
+#[test]
+fn another_computers_late_write_misses_a_file_on_any_shared_file_system() {
+    assert_says_after_freeze_elsewhere("finished; thaw; ended", &["log lane", "exit 0"]);
+}
+
+#[test]
+fn another_computers_write_that_cannot_be_fenced_is_a_doubt_until_a_daemon_there_has_found_its_process_dead()
+{
+    let heard = |kill: &str| {
+        format!(
+            r#"ln log second; {kill} before=$(cksum <job/heard/a)
+            ssh a regrow node $PWD/job --name e --address a:7799 --store /var/tmp/e 4>&- &
+            await '[ "$(cksum <job/heard/a)" != "$before" ]'; finished; kill -KILL $daemon; ended"#
+        )
+    };
+    assert_says_after_freeze_elsewhere(&heard(""), &["a was changing /srv/shared/log", "exit 1"]);
+    assert_says_after_freeze_elsewhere(&heard("kill -KILL $rank;"), &["exit 0"]);
+}
+
+#[test]
+fn a_late_append_whose_process_is_killed_as_it_returns_leaves_a_doubt() {
+    let mut job = Job::run(FIVE, &Program::new("paused.c", "append"));
+    let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    job.wait_for_file("done");
+    assert!(freeze.wait().unwrap().success());
+    daemon.signal(Signal::CONT);
+    job.stop_with_doubt("log when it was lost");
+}
+
+#[test]
+fn a_process_that_dies_in_a_call_after_it_was_replaced_leaves_no_doubt() {
+    for (how, right) in [("overwrite", "lane\n"), ("append", "line\n")] {
+        let mut job = Job::run(FIVE, &Program::new("paused.c", how));
+        let (process, mut freeze) = freezer(&mut job, "inside");
+        let mut freeze = freeze.stdin(Stdio::piped()).spawn().unwrap();
+        let daemon = pause_daemon(job.wait_for_file("frozen"));
+        std::fs::hard_link(job.wait_for_file("done").path("log"), job.path("second")).unwrap();
+        assert!(process.signal(Signal::KILL));
+        freeze.wait().unwrap();
+        daemon.signal(Signal::CONT);
+        job.tell("stop");
+        assert_eq!(job.finish_with(0).read("log"), right);
+    }
 }
 
 #[test]

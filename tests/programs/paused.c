@@ -41,7 +41,7 @@ static void clone_range(void) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|child|request|unlock|clone");
+    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|empty|replace|child|request|unlock|clone");
     if (!strcmp(argv[1], "clone")) {
         if (fork() == 0) clone_range();
     } else if (!strcmp(argv[1], "request")) {
@@ -62,6 +62,15 @@ int main(int argc, char **argv) {
         gate();
         REQUIRE(write(log, "1\n", 2) == 2 && write(log, "line\n", 5) == 5, "the log cannot be written");
         REQUIRE(pwrite(log, "2", 1, 0) == 1 && close(log) == 0, "the log cannot be written over");
+    } else if (!strcmp(argv[1], "empty")) {
+        close(creat("log", 0644));
+        gate();
+        int log = open("log", O_WRONLY | O_TRUNC);
+        REQUIRE(write(log, "line\n", 5) == 5 && close(log) == 0, "the log cannot be written");
+    } else if (!strcmp(argv[1], "replace")) {
+        write_line(0, 1);
+        int next = creat("next", 0644);
+        REQUIRE(write(next, "next\n", 5) == 5 && !close(next) && !rename("next", "log"), "the log cannot be replaced");
     } else if (strcmp(argv[1], "child")) {
         write_line(strcmp(argv[1], "append") ? 0 : O_APPEND, !strcmp(argv[1], "overwrite"));
     } else if (fork() == 0) {

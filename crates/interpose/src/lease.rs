@@ -200,14 +200,11 @@ impl Session<'_> {
     /// Live: makes a call that changes a file.
     pub(crate) fn execute_leased(&mut self, call: Syscall) -> Returned {
         let (threshold, mut is_slow) = (self.outside.threshold.take(), false);
-        let bound = self.outside.files.bound.take();
         loop {
             self.recorder.await_lease();
             let Some(end) = self.recorder.lease_end() else { return call.execute() };
-            let mut execute =
-                |end| execute_before(end, call, &mut self.outside.alarm, threshold.as_ref(), &mut is_slow);
-            let result = if let Some(bound) = bound { bound.apply(end, execute) } else { execute(end) };
-            if let Some(result) = result {
+            let alarm = &mut self.outside.alarm;
+            if let Some(result) = execute_before(end, call, alarm, threshold.as_ref(), &mut is_slow) {
                 return result;
             }
         }

@@ -28,8 +28,6 @@ static FILE_SIZE: Limit = Limit::new(Resource::Fsize);
 static BOTH: [&Limit; 2] = [&DESCRIPTORS, &FILE_SIZE];
 /// The thread that has lifted them, or zero.
 static LIFTER: AtomicUsize = AtomicUsize::new(0);
-/// The limit that [`within_size`] has put in the place of the program's, or infinity.
-static BOUND: AtomicU64 = AtomicU64::new(RLIM_INFINITY);
 
 impl Limit {
     const fn new(resource: Resource) -> Limit {
@@ -46,15 +44,8 @@ impl Limit {
         setrlimit(self.resource, Rlimit { current: Some(soft), maximum: Some(hard) })
     }
 
-    fn is_bound(&self, soft: u64) -> bool {
-        self.resource == Resource::Fsize && soft != RLIM_INFINITY && soft == BOUND.load(SeqCst)
-    }
-
     fn lift(&self) {
         let [soft, hard] = self.in_kernel();
-        if self.is_bound(soft) {
-            return;
-        }
         self.latest.store(soft.min(self.soft.load(SeqCst)), SeqCst);
         if soft < hard {
             self.soft.store(soft, SeqCst);
@@ -110,7 +101,7 @@ pub fn impose_on_child(is_a_copy: bool) {
     }
     for limit in BOTH {
         let ([soft, hard], latest) = (limit.in_kernel(), limit.latest.load(SeqCst));
-        if soft == hard && latest < hard || limit.is_bound(soft) {
+        if soft == hard && latest < hard {
             let _ = limit.set_in_kernel(latest, hard);
         }
     }
@@ -140,29 +131,6 @@ pub fn imposed<T>(number: i64, make: impl FnOnce() -> T) -> T {
         were_lifted.into_iter().flatten().for_each(|limit| limit.lift());
     }
     result
-}
-
-/// Makes a write that may not leave its file longer than `size`. `None` if it was refused for that.
-pub fn within_size(size: u64, write: impl FnOnce() -> Option<Returned>) -> Option<Returned> {
-    let _lifted = lift_limits();
-    if is_too_long(size + 1) {
-        return write();
-    }
-    // No handler of the program's may run under this limit, nor may it get the signal of a refusal.
-    let (all, refusal, mut mask) = (!(1u64 << (SIGSYS - 1)), 1u64 << (SIGXFSZ - 1), 0u64);
-    raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const all as usize, &raw mut mask as usize, 8]);
-    let ([soft, hard], lifted_from) = (FILE_SIZE.in_kernel(), FILE_SIZE.soft.swap(RLIM_INFINITY, SeqCst));
-    BOUND.store(size, SeqCst);
-    let _ = FILE_SIZE.set_in_kernel(size, hard);
-    let result = write();
-    let _ = FILE_SIZE.set_in_kernel(soft, hard);
-    BOUND.store(RLIM_INFINITY, SeqCst);
-    FILE_SIZE.soft.store(lifted_from, SeqCst);
-    if result == Some(failure(EFBIG)) {
-        raw(SYS_rt_sigtimedwait, [&raw const refusal as usize, 0, [0u64; 2].as_ptr() as usize, 8]);
-    }
-    raw(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const mask as usize, 0, 8]);
-    result.filter(|&result| result != failure(EFBIG))
 }
 
 /// Makes a write of Regrow's own, though another thread may have lifted the limits, and impose them again at any moment.

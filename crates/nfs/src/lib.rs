@@ -10,20 +10,23 @@
 //! | a description is read or written | [`bypass_cache`] |
 //! | what must go through the cache: a mapping, or a description with `O_APPEND` | [`drop_pages`] |
 //!
-//! On any other file system these do nothing. Only those that stand for `std::fs` call the C library, so a rank can use the rest.
+//! On any other file system these do nothing. [`Heard`] and [`Process`] show on every kind that a lost machine's calls have ended.
+//! Only those that stand for `std::fs` call the C library, so a rank can use the rest.
 
 mod delegations;
 mod heard;
 mod nameless;
 mod names;
 mod pages;
+mod processes;
 mod std_fs;
 
 pub use delegations::{may_be_delegated, open_undelegated};
-pub use heard::{Heard, this_computer};
+pub use heard::{Heard, note_switched_off, switched_off, this_computer};
 pub use nameless::create_nameless;
 pub use names::{forget_devices, is_at, is_regular, is_regular_at, refresh, refresh_at};
 pub use pages::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, with_flags};
+pub use processes::{Activity, Process};
 pub use std_fs::{
     OpenFresh, copy, exists, metadata, open, read, read_dir, read_link, read_to_string, symlink_metadata,
     try_exists,

@@ -106,6 +106,12 @@ impl<T> Pending<T> {
     pub fn poll(&self) -> Option<io::Result<T>> {
         self.0.try_recv().ok()
     }
+
+    /// Returns once the work has ended, or after this long.
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    pub fn wait_for(self, most: Duration, _: &Blocking) {
+        let _ = self.0.recv_timeout(most);
+    }
 }
 
 /// The job, as far as it is known without a look at its directory.

@@ -1,9 +1,10 @@
 //! A daemon's life: it serves until the job ends, it is given up for lost or drained, or it is told to go.
 
+pub mod disowning;
+
 use crate::archivist::Fence;
-use crate::blocking::{Blocking, Pending};
+use crate::blocking::Blocking;
 use crate::counters::{costs, reports};
-use crate::daemon_state::DaemonState;
 use crate::event_loop::EventLoop;
 use crate::heap::Holes;
 use crate::late_close::LateClose;
@@ -11,6 +12,7 @@ use crate::lookout::Lookout;
 use crate::rank_process::RankProcess;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
+use disowning::disown_calls;
 use regrow_control::{JobState, Standing, What};
 use regrow_job::{ExitRecord, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
@@ -19,7 +21,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// How long the last output may stand still on its way to a console, before it is left in the job's directory.
 const LINGER: Duration = Duration::from_secs(3);
@@ -63,10 +65,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 
-    disown_calls(&event_loop.state, Duration::ZERO);
+    disown_calls(&event_loop.state);
     let mut parting = serve(&mut event_loop, &signal)?;
     event_loop.state.rank_processes.values_mut().for_each(RankProcess::evict);
-    disown_calls(&event_loop.state, Duration::ZERO);
+    let disowning = disown_calls(&event_loop.state);
     let has_served = options.has_served || event_loop.view.roster.version > 0;
     if matches!(parting, Parting::CutOff(_))
         && has_served
@@ -110,28 +112,12 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
         }
     };
     event_loop.state.member.stop();
+    disowning.wait_for(LINGER, &blocking);
     crate::code::clear_store(&event_loop.state.store);
     let late_close = LateClose::of_store(&event_loop.state.store, &blocking);
     event_loop.state.vault.close();
     drop((event_loop, serving, late_close));
     Ok(code)
-}
-
-/// Tells the job that what this computer's ranks have sent to an NFS server has arrived, if it ever will. With that goes
-/// what they send `within` this time, in a rehearsal, which counts as a reboot.
-pub fn disown_calls(state: &DaemonState, within: Duration) -> Pending<()> {
-    let (job, time) = (state.job.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + within);
-    state.workers.run("heard", move |blocking| {
-        if !job.description().protection {
-            return Ok(());
-        }
-        let host = if within.is_zero() { crate::rank_process::this_host() } else { 0 };
-        let heard = regrow_nfs::Heard { host, time };
-        outlast(|| {
-            job.directory(blocking).require_own()?;
-            Ok(heard.write(job.path().as_os_str().as_encoded_bytes())?)
-        })
-    })
 }
 
 /// As SIGHUP is under `nohup`.

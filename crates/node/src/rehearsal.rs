@@ -38,7 +38,7 @@ impl Rehearsal {
         let Some(&failure) = orders.doomed_machines.get(&state.me) else { return };
         let since = *self.doomed_since.get_or_insert_with(|| {
             tracing::warn!("this machine fails now, in a rehearsal");
-            self.disowning = Some(crate::life::disown_calls(state, 2 * LONGEST_DISOWNING));
+            self.disowning = Some(crate::life::disowning::rehearse_reboot(state, 2 * LONGEST_DISOWNING));
             now
         });
         self.disowning.take_if(|it| it.poll().is_some());

@@ -1,4 +1,4 @@
-//! A lost machine's write or truncation names its file by an NFS handle. So it can do nothing once a copy has taken that
+//! A lost machine's write, append or truncation names its file by a descriptor or a handle. So it can do nothing once a copy has taken that
 //! file's place. That is safe only while no process of the job has the file open, and so is left to the last rank that ends.
 //!
 //! ```text
@@ -8,7 +8,7 @@
 //! ```
 
 use crate::attributes::Attributes;
-use crate::identity::FileId;
+use crate::identity::{FileId, refresh};
 use crate::search::{MOST_ENTRIES, outwards};
 use crate::{as_path, directory};
 use regrow_nfs::OpenFresh;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -28,6 +28,8 @@ pub const NOTES: &str = "fences";
 pub enum Sign {
     Length(u64),
     Byte(u64, u8),
+    /// From that offset on, it would not have these bytes just so many times.
+    OtherCount(u64, Vec<u8>, u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,11 +56,29 @@ pub fn doubt_about_past(story: &str) -> String {
     format!("{story}. That machine's change may have come last, or have been read. Check the file")
 }
 
+/// How many times `file` has the bytes `sought` from `start` on. Those that overlap count once.
+pub fn copies_in(file: BorrowedFd, mut start: u64, sought: &[u8]) -> rustix::io::Result<u64> {
+    let (mut window, mut copies) = (vec![0; (1 << 20) + sought.len()], 0);
+    loop {
+        let len = rustix::io::pread(file, &mut window[..], start)?;
+        if len < sought.len() {
+            return Ok(copies);
+        }
+        let mut passed = len + 1 - sought.len();
+        for at in memchr::memmem::find_iter(&window[..len], sought) {
+            (copies, passed) = (copies + 1, passed.max(at + sought.len()));
+        }
+        start += passed as u64;
+    }
+}
+
 /// Says that `rank` has ended, and returns whether it is the last of them all.
 pub fn end(job: &Path, leg: u32, rank: u32, have_exited: impl FnOnce() -> Vec<bool>) -> io::Result<bool> {
     directory::make(&job.join("ended"))?;
     let list = job.join(format!("ended/{leg}"));
-    File::options().write(true).create(true).open_fresh(&list)?.write_all_at(&[1], rank.into())?;
+    let file = File::options().write(true).create(true).open_fresh(&list)?;
+    file.write_all_at(&[1], rank.into())?;
+    refresh(&file)?;
     if !regrow_nfs::try_exists(job.join(NOTES))? {
         return Ok(false);
     }
@@ -113,6 +133,7 @@ fn find(note: &Note) -> io::Result<PathBuf> {
 
 fn replace(path: &Path, signs: &[Sign]) -> io::Result<()> {
     let old = regrow_nfs::open(path)?;
+    refresh(&old)?;
     let look = || {
         rustix::fs::statx(&old, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS)
     };
@@ -134,6 +155,9 @@ fn replace(path: &Path, signs: &[Sign]) -> io::Result<()> {
             let shows = match *sign {
                 Sign::Length(len) => made.len() == len,
                 Sign::Byte(at, byte) => new.read_at(&mut found, at)? == 1 && found == [byte],
+                Sign::OtherCount(start, ref sought, copies) => {
+                    copies_in(new.as_fd(), start, sought)? != copies
+                }
             };
             require(!shows, "that machine's change may have come last")?;
         }
@@ -188,6 +212,9 @@ mod tests {
                 .contains("another name")
         );
         assert!(fence(|_, note| note.signs.push(Sign::Byte(1, b'e'))).0.contains("may have come last"));
+        let appended =
+            |copies| fence(|_, note| note.signs = vec![Sign::OtherCount(1, b"ew".into(), copies)]).0;
+        assert_eq!([0, 1].map(|copies| appended(copies).contains("may have come last")), [true, false]);
         assert!(fence(|_, note| note.has_company = true).0.contains("Switch that machine off"));
     }
 }

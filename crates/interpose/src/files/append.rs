@@ -4,17 +4,16 @@
 //! file, and synced at once. A successor in doubt looks beyond that size, at the bytes that no other rank claims,
 //! and that the launcher has not [printed](regrow_undo::printed).
 
-mod bound;
 mod others;
 mod turn;
 
-pub use bound::Bound;
 pub use others::in_turn;
 pub use turn::Appenders;
 
 use super::ask::Asked;
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
+use super::late::MOST_SOUGHT;
 use super::late::effects::State;
 use super::location::refresh;
 use super::reopening::{reopen, with_own};
@@ -69,7 +68,7 @@ impl Session<'_> {
             }
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
             if in_doubt {
-                session.note_append_in_flight(fd, (made.len > 0).then_some(made.start), &claim, bytes, since);
+                session.note_append_in_flight(fd, made, &claim, bytes, since);
             }
             let (result, place) = session.finish_append(fd, bytes, made, &claim, needs_turn);
             session.sync(fd);
@@ -97,7 +96,7 @@ impl Session<'_> {
         self.put_off_sync(fd);
         let (files, landed) = (&mut self.outside.files, &bytes[..result.max(0) as usize]);
         let found = &mut files.table[fd].found;
-        files.remade.note_write(found.at.id, end.saturating_sub(landed.len() as u64), landed);
+        files.remade.note_append(found.at.id, end.saturating_sub(landed.len() as u64), landed);
         if result > 0 {
             files.carried.note_append(&found.at, end - landed.len() as u64, landed);
         }
@@ -125,42 +124,33 @@ impl Session<'_> {
         claim: &Claim,
         has_turn: bool,
     ) -> (Returned, Range<u64>) {
-        let (mut done, mut place) = (made.len, made.start..made.start + made.len as u64);
-        if done == bytes.len() {
-            return (done as i64, place);
+        let place = made.start..made.start + made.len as u64;
+        if made.len == bytes.len() {
+            return (made.len as i64, place);
         }
-        self.begin_append(fd, &bytes[done..], claim, has_turn);
+        self.begin_append(fd, &bytes[made.len..], claim, has_turn);
         let flag = (self.outside.files.table[fd].found.flags & libc::O_APPEND == 0).then_some(true);
-        loop {
-            self.outside.files.bound = has_turn.then(|| self.bound_for(fd, bytes.len() - done));
-            let written = self.write_leased(fd, &bytes[done..], None, flag);
-            self.outside.files.bound = None;
-            if written < 0 && self.is_uncached(fd) && !self.is_deleted_on_server(fd) {
-                self.halt_if_outage(fd, written);
-            }
-            let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
-            if made.len > 0 && (written < 0 || reached != place.end + written as u64) {
-                let name = self.outside.files.table[fd].name();
-                self.recorder.halt(format!(
-                    "it failed half way through appending to {name}, and the rest can no longer follow that"
-                ));
-            }
-            if done == 0 {
-                place.start = reached.saturating_sub(written.max(0) as u64);
-            }
-            (done, place.end) = (done + written.max(0) as usize, reached);
-            // Only its bound may have cut it short without the program's own call being so.
-            if written <= 0 || done == bytes.len() || !has_turn || crate::limits::is_too_long(reached + 1) {
-                return (if done > 0 { done as i64 } else { written }, place);
-            }
+        let written = self.write_leased(fd, &bytes[made.len..], None, flag);
+        if written < 0 && self.is_uncached(fd) && !self.is_deleted_on_server(fd) {
+            self.halt_if_outage(fd, written);
         }
+        let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
+        if made.len == 0 {
+            return (written, reached.saturating_sub(written.max(0) as u64)..reached);
+        } else if written < 0 || reached != place.end + written as u64 {
+            let name = self.outside.files.table[fd].name();
+            self.recorder.halt(format!(
+                "it failed half way through appending to {name}, and the rest can no longer follow that"
+            ));
+        }
+        (made.len as i64 + written, place.start..reached)
     }
 
     /// Claims the append, from where the file is known to have reached.
     fn begin_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, has_turn: bool) {
         self.await_lease_to_append(fd, bytes);
         let files = &mut self.outside.files;
-        files.claims.subject.clone_from(&files.table[fd].found.at.path);
+        files.claims.subject.clone_from(&files.table[fd].found.at);
         loop {
             let has_waited = has_turn && self.outside.files.appenders.is_shared(claim.key);
             let end = if has_waited { self.end_of_file(fd) } else { claim.range.start };
@@ -171,26 +161,29 @@ impl Session<'_> {
         }
     }
 
-    /// An NFS client sends an append as a write at the end that it knows: where it was `found`, or else was claimed.
-    fn note_append_in_flight(
-        &mut self,
-        fd: RawFd,
-        found: Option<u64>,
-        own: &Claim,
-        bytes: &[u8],
-        since: Tick,
-    ) {
-        let start = found.unwrap_or_else(|| {
-            let unended = self.in_job_directory(|log| log.unended(log.incarnation));
-            let claims = unended.iter().flat_map(|it| &it.claims).filter(|it| it.key == own.key);
-            claims.map(|it| it.range.start).fold(own.range.start, u64::max)
-        });
-        let (at, end) = (self.outside.files.table[fd].found.at.clone(), start + bytes.len() as u64);
-        let claim = Claim { key: at.key(), range: start..end, action: Action::Write };
-        if self.note_call_since(Some(since), &at, &claim, State::Bytes(start, bytes.into())) {
-            // A neighbour's append may have moved that end.
-            self.outside.files.remade.is_due = ![start, end].contains(&self.end_of_file(fd));
+    /// A call that has not been `made` may yet land at any later end. But one that has found its end keeps to that, and an NFS
+    /// client sends it, perhaps twice, as a write at the end that it knows.
+    fn note_append_in_flight(&mut self, fd: RawFd, made: Copy, own: &Claim, bytes: &[u8], since: Tick) {
+        let (at, is_on_nfs) = (self.outside.files.table[fd].found.at.clone(), self.is_uncached(fd));
+        if made.len < bytes.len() {
+            let state = State::Append(own.range.start, bytes[..bytes.len().min(MOST_SOUGHT)].into());
+            self.note_call_since(Some(since), &at, own, state);
         }
+        if is_on_nfs || (1..bytes.len()).contains(&made.len) {
+            let start = if made.len > 0 { made.start } else { self.end_claimed_for(own) };
+            let claim =
+                Claim { key: at.key(), range: start..start + bytes.len() as u64, action: Action::Write };
+            if self.note_call_since(Some(since), &at, &claim, State::Bytes(start, bytes.into())) {
+                // A neighbour's append may have moved that end.
+                self.outside.files.remade.is_due = ![start, claim.range.end].contains(&self.end_of_file(fd));
+            }
+        }
+    }
+
+    fn end_claimed_for(&mut self, own: &Claim) -> u64 {
+        let unended = self.in_job_directory(|log| log.unended(log.incarnation));
+        let claims = unended.iter().flat_map(|it| &it.claims).filter(|it| it.key == own.key);
+        claims.map(|it| it.range.start).fold(own.range.start, u64::max)
     }
 
     fn end_of_file(&mut self, fd: RawFd) -> u64 {

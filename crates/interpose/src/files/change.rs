@@ -23,7 +23,7 @@ use libc::*;
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 /// What claims call a file's times, among its attributes.
@@ -112,19 +112,6 @@ impl Edit {
 /// The directory that a path is relative to.
 pub fn at(directory: i32) -> std::os::fd::BorrowedFd<'static> {
     if directory < 0 { rustix::fs::CWD } else { borrow(directory) }
-}
-
-/// The file whose bytes the call would do away with, and leave others in their place.
-pub(super) fn overwritten_by(call: Syscall) -> Option<OwnedFd> {
-    let place = crate::route::place_of(call);
-    let place = match call.number {
-        SYS_ftruncate => return reopen(call.int(0), OFlags::PATH).ok(),
-        SYS_rename | SYS_renameat | SYS_renameat2 => super::second_place(call)?,
-        SYS_truncate => place?,
-        _ => place.filter(|&place| super::flags_of(call, place).is_some_and(|flags| flags & O_TRUNC != 0))?,
-    };
-    let flags = OFlags::PATH | OFlags::CLOEXEC;
-    rustix::fs::openat(at(place.directory), call.path(place.argument), flags, Mode::empty()).ok()
 }
 
 fn follows_links(call: Syscall) -> bool {
@@ -261,19 +248,24 @@ impl Session<'_> {
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call, names.iter().any(is_on_server));
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
-        if self.outside.files.claims.is_remote {
-            let edited = || overwritten_by(call).map(|file| super::path_of(file.as_raw_fd()));
-            self.outside.files.claims.subject =
-                names.first().map(Name::path).or_else(edited).unwrap_or_default();
-        }
+        let named = names.first().map(|name| Location { path: name.path(), ..name.directory.clone() });
+        let edited = || Some(Edit::of(call, crate::route::place_of(call)).ok()??.file);
+        self.outside.files.claims.subject = named.or_else(edited).unwrap_or_default();
+        let doomed = self.doomed_by(call, names);
         self.claim(Stage::Begun, claims.to_vec(), None);
-        let pinned = names.first().and_then(|_| Pinned::of(call));
+        let pinned = if names.is_empty() { Pinned::of_truncation(call) } else { Pinned::of(call).map(Ok) };
+        let pinned = match pinned.transpose() {
+            Ok(pinned) => pinned,
+            Err(failure) => return failure,
+        };
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
             return LOOK_AGAIN;
         }
         self.outside.threshold = threshold;
         let result = self.execute_change(pinned.as_ref().map_or(call, |pinned| pinned.call), claims);
-        pinned.map_or(result, |pinned| pinned.answer(result))
+        let result = pinned.map_or(result, |pinned| pinned.answer(result));
+        doomed.into_iter().filter(|_| result == 0).for_each(|it| it.note_deleted());
+        result
     }
 
     pub(super) fn look_at(&mut self, call: Syscall, place: Option<Place>) -> Option<Edit> {
@@ -343,7 +335,8 @@ impl Session<'_> {
             SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => None,
             _ => Some(effects::State::Opaque),
         };
-        if let Some(state) = state.filter(|_| !before.is_void) {
+        // One that would have changed nothing then may do so later.
+        if let Some(state) = state {
             self.note_call_in_flight(&before.file, &before.claim, state);
         }
         let Some(now) = self.look_at(call, place).filter(|now| now.file.id == before.file.id) else {

@@ -7,10 +7,12 @@
 //! ```
 
 use super::file_times::calendar;
+use super::location::Location;
 pub use super::ticks::Tick;
 use super::{join, sleep};
 use crate::Session;
 use crate::syscall::{Syscall, borrow};
+use regrow_nfs::Process;
 use regrow_shm::{clock, fd};
 pub use regrow_undo::frames::{frame, frames};
 use rustix::fs::{Dir, Mode, OFlags};
@@ -93,16 +95,30 @@ pub struct Entry {
     pub claims: Vec<Claim>,
     /// Which change it was, and its encoded result, which prove to a successor that it was made.
     pub outcome: Option<(Key, Vec<u8>)>,
-    /// Of a change that has not ended, if the directory is on a file server.
+    /// Of a change that has not ended.
     origin: Option<Origin>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub computer: Vec<u8>,
     pub host: u32,
-    /// Of the file, for the user.
+    pub process: Process,
+    /// Of the file.
     pub path: Vec<u8>,
+    pub is_on_own_disk: bool,
+}
+
+impl Origin {
+    pub fn here(process: Process, path: Vec<u8>, is_on_own_disk: bool) -> Origin {
+        Origin {
+            computer: regrow_nfs::this_computer(),
+            host: super::this_host(),
+            process,
+            path,
+            is_on_own_disk,
+        }
+    }
 }
 
 /// A change that an incarnation has claimed, and never ended.
@@ -132,8 +148,10 @@ pub struct Log {
     pub change: Key,
     /// Whether an earlier incarnation may have got as far as the call of the change that is in doubt.
     pub was_begun: bool,
-    /// The file of the change that is about to be claimed.
-    pub subject: Vec<u8>,
+    /// The file of the change that is about to be claimed. Of several, one on a file server.
+    pub subject: Location,
+    /// This one, once it has claimed a change.
+    process: Option<Process>,
     pub(super) incarnation: u32,
     /// Whether this incarnation has ended a change.
     has_ended_any: bool,
@@ -169,7 +187,7 @@ impl Log {
     /// Lets others see that this rank has started, and shares the directory with them.
     pub fn begin(&mut self, incarnation: u32) -> Result<()> {
         (self.incarnation, self.part, self.part_began, self.ticks.latest) = (incarnation, 0, clock(), None);
-        (self.is_remote, self.has_ended_any) = (true, false);
+        (self.is_remote, self.has_ended_any, self.process) = (true, false, None);
         let file = self.open(self.own_part(0).as_bytes(), OFlags::APPEND)?;
         self.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
         Ok(())
@@ -303,10 +321,12 @@ impl Log {
     fn append(&mut self, stage: Stage, claims: &[Claim], outcome: Option<(Key, Vec<u8>)>) -> Result<()> {
         let is_news = stage == Stage::Ended && !claims.is_empty();
         let tick = if is_news { self.tick_after(claims) } else { self.latest_tick() }?;
-        let origin = (self.is_remote && stage != Stage::Ended).then(|| Origin {
-            computer: regrow_nfs::this_computer(),
-            host: super::this_host(),
-            path: self.subject.clone(),
+        let origin = (stage != Stage::Ended).then(|| {
+            let process = *self.process.get_or_insert_with(|| {
+                let _lifted = crate::lift_limits();
+                Process::this()
+            });
+            Origin::here(process, self.subject.path.clone(), self.subject.host.is_some())
         });
         let entry = frame(&Entry { stage, tick, time: calendar(), claims: claims.to_vec(), outcome, origin });
         let len = self.with_file(Kept::Part, |log, file| {
@@ -489,7 +509,7 @@ impl Log {
             || self.has_entry(|rank| rank != self.rank, since, changes)? == Some(true))
     }
 
-    /// What the rank's incarnations before `incarnation` had under way on other computers, since one last ended a change.
+    /// What the rank's incarnations before `incarnation` had under way, since one last ended a change.
     pub(super) fn unended(&self, incarnation: u32) -> Result<Vec<Unended>> {
         let (parts, mut all) = (self.parts()?.remove(&self.rank).unwrap_or_default(), Vec::new());
         for parts in parts
@@ -505,7 +525,6 @@ impl Log {
                 None => {}
             }
         }
-        all.retain(|it| it.origin.computer != regrow_nfs::this_computer());
         Ok(all)
     }
 

@@ -12,7 +12,7 @@
 //!
 //! Either list may lack the call. So a successor also looks whether bytes that it has written over have come back.
 //!
-//! A call that another computer has sent to an NFS server is left to `in_flight`.
+//! A call whose process cannot be shown to have stopped is left to `in_flight`, which needs no word from it.
 
 pub mod effects;
 mod helpers;
@@ -20,10 +20,12 @@ mod in_flight;
 mod reads;
 
 pub use helpers::{end_helpers_change, note_helpers_change};
+pub use in_flight::MOST_SOUGHT;
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
 use super::location::{Location, THOROUGH, refresh, reopen};
+use super::scratch::is_mapped_anywhere;
 use super::write::Written;
 use super::{flags_of, join, parent, path_of, show, sleep};
 use crate::Session;
@@ -88,6 +90,12 @@ impl Remade {
         doubted
             .flat_map(|it| &mut it.pieces)
             .for_each(|piece| overlay(piece.start, &mut piece.new, start, bytes));
+    }
+
+    /// Likewise for an append, once its place is known.
+    pub(super) fn note_append(&mut self, file: FileId, start: u64, bytes: &[u8]) {
+        self.in_flight.iter_mut().for_each(|it| it.follow_append(file, start, bytes));
+        self.note_write(file, start, bytes);
     }
 
     /// Likewise for any other change, after which it is not known what the file should hold.
@@ -185,6 +193,19 @@ fn last_read(file: RawFd) -> Option<Timespec> {
     Some(Timespec { tv_sec: status.st_atime, tv_nsec: status.st_atime_nsec as i64 })
 }
 
+/// The same if any read will move it. NFS's server keeps it, but the clients of other file servers need not report their reads.
+/// A mapping reports only that it was made. Nor does a file system that can share blocks between files count such a copy as a read.
+fn last_read_if_shown(file: RawFd) -> Option<Timespec> {
+    let is_mapped = || rustix::fs::fstat(borrow(file)).map(|it| is_mapped_anywhere((it.st_dev, it.st_ino)));
+    match regrow_undo::identity::system_of(borrow(file)).ok()? {
+        libc::NFS_SUPER_MAGIC => last_read(file),
+        libc::EXT4_SUPER_MAGIC | libc::TMPFS_MAGIC if is_mapped() == Ok(false) => {
+            last_read(file).filter(|it| it.tv_nsec != 0)
+        }
+        _ => None,
+    }
+}
+
 /// It outlasts a leg, since a failure beside a child halts the job, and the call then lands in the next one.
 fn helpers_log(board: &Board<BorrowedFd>) -> Log {
     let mut log = Log::of_rank(board);
@@ -277,14 +298,8 @@ impl Session<'_> {
 
     /// The writes of a run that began at `since` have just been made again. All of them lie within `span`.
     pub(super) fn watch_remade(&mut self, fd: RawFd, span: Range<u64>, since: Tick) {
-        let file = &self.outside.files.table[fd];
-        // The clients of a file server need not report their reads, and a mapping reports only that it was made.
-        // Nor does a file system that can share blocks between files count such a copy as a read.
-        let cannot_share = |kind| [libc::EXT4_SUPER_MAGIC, libc::TMPFS_MAGIC].contains(&kind);
-        let shows_reads = file.found.at.host.is_some()
-            && rustix::fs::fstatfs(borrow(fd)).is_ok_and(|it| cannot_share(it.f_type))
-            && !super::scratch::is_mapped_anywhere(file.inode);
-        let (at, read) = (file.found.at.clone(), last_read(fd).filter(|it| shows_reads && it.tv_nsec != 0));
+        let at = self.outside.files.table[fd].found.at.clone();
+        let read = at.host.and_then(|_| last_read_if_shown(fd));
         read.inspect(|_| sleep(JIFFY));
         let watched = Watched { at, span, since, cut: self.recorder.cut(), later: Written::default(), read };
         self.outside.files.remade.watched.push(watched);
@@ -345,11 +360,9 @@ impl Session<'_> {
         let remade = &mut self.outside.files.remade;
         remade.forget_incarnation();
         (remade.own, remade.notes) = (own, notes);
-        if self.outside.files.claims.is_remote {
-            self.load_calls_in_flight();
-            if self.outside.files.leg.is_new {
-                self.note_calls_of_last_leg();
-            }
+        self.load_calls_in_flight();
+        if self.outside.files.leg.is_new {
+            self.note_calls_of_last_leg();
         }
     }
 

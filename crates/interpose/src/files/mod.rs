@@ -118,8 +118,6 @@ pub struct Files {
     run: write::Run,
     hidden: hidden::Hidden,
     appenders: append::Appenders,
-    /// For the next call that is made under the lease.
-    pub(crate) bound: Option<append::Bound>,
     windows: read_ahead::Windows,
     rewritten_blocks: rewritten_blocks::RewrittenBlocks,
     kept_reads: kept_reads::KeptReads,
@@ -156,7 +154,6 @@ impl Files {
             run: write::Run::default(),
             hidden: hidden::Hidden::new(),
             appenders: append::Appenders::default(),
-            bound: None,
             windows: read_ahead::Windows::default(),
             rewritten_blocks: rewritten_blocks::RewrittenBlocks::default(),
             kept_reads: kept_reads::KeptReads::default(),

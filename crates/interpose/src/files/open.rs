@@ -281,7 +281,9 @@ impl Session<'_> {
                 }
                 Target::Emptied(_) => session.execute_claimed(call, &claims, &[]),
             };
-            session.opened(result, inode)
+            let (result, found) = session.opened(result, inode);
+            // A truncation is made without that flag.
+            (result, found.map(|found| Found { flags: found.flags | flags & O_NOFOLLOW, ..found }))
         };
         let opened = match target {
             Target::Nothing => self.remember(asked.question, |session| open(session, false)),

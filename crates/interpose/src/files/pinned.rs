@@ -1,5 +1,6 @@
 //! A claim on a name holds for one directory, and a path may lead to another at any moment. So a call that makes, moves
-//! or removes a name is made through a descriptor of that directory.
+//! or removes a name is made through a descriptor of that directory. Likewise one that empties a file or cuts it short is made
+//! through a descriptor of that file, so that it can be fenced if it lands late (`late`).
 
 use super::flags_of;
 use super::names::Name;
@@ -14,6 +15,8 @@ pub const LOOK_AGAIN: Returned = -512;
 pub struct Pinned {
     pub call: Syscall,
     directories: Vec<OwnedFd>,
+    /// The file, and the path that leads to it through its descriptor.
+    _file: Option<(OwnedFd, Vec<u8>)>,
     /// Why a directory could not be opened. The call has no descriptor for it, and so is sure to fail.
     pub failure: Option<Returned>,
 }
@@ -50,9 +53,9 @@ fn with_directories(call: Syscall) -> Option<(Syscall, &'static [usize])> {
     })
 }
 
-fn open_directory(from: usize, above: &[u8]) -> Result<OwnedFd, Returned> {
-    let path = [above, b".\0"].concat();
-    let args = [from, path.as_ptr() as usize, (O_PATH | O_CLOEXEC) as usize, 0, 0, 0];
+fn pin(from: usize, path: &[u8], flags: i32) -> Result<OwnedFd, Returned> {
+    let path = [path, b"\0"].concat();
+    let args = [from, path.as_ptr() as usize, (O_PATH | O_CLOEXEC | flags) as usize, 0, 0, 0];
     let lowest = match (Syscall { number: SYS_openat, args }).execute_for_regrow() {
         // SAFETY: the kernel has just given this descriptor out.
         fd @ 0.. => unsafe { OwnedFd::from_raw_fd(fd as i32) },
@@ -67,11 +70,11 @@ impl Pinned {
     pub fn of(call: Syscall) -> Option<Pinned> {
         let (call, arguments) = with_directories(call)?;
         let _lifted = crate::lift_limits();
-        let mut pinned = Pinned { call, directories: Vec::new(), failure: None };
+        let mut pinned = Pinned { call, directories: Vec::new(), _file: None, failure: None };
         for &argument in arguments {
             let path = Some(call.path(argument)).filter(|path| path.len() < PATH_MAX as usize)?;
             let above = &path[..start_of_last(path)];
-            let fd = match open_directory(call.args[argument - 1], above) {
+            let fd = match pin(call.args[argument - 1], &[above, b"."].concat(), 0) {
                 Ok(directory) => pinned.directories.push_mut(directory).as_raw_fd(),
                 Err(failure) => {
                     pinned.failure.get_or_insert(failure);
@@ -82,6 +85,21 @@ impl Pinned {
                 pinned.call.with(argument - 1, fd as usize).with(argument, call.args[argument] + above.len());
         }
         Some(pinned)
+    }
+
+    /// `None` unless the call truncates a file that it names by a path.
+    pub fn of_truncation(call: Syscall) -> Option<Result<Pinned, Returned>> {
+        let (from, argument, flags, call) = match call.number {
+            SYS_openat => (call.args[0], 1, call.int(2), call.with(2, call.args[2] & !O_NOFOLLOW as usize)),
+            SYS_truncate => (AT_FDCWD as usize, 0, 0, call),
+            _ => return None,
+        };
+        let _lifted = crate::lift_limits();
+        Some(pin(from, call.path(argument), flags & O_NOFOLLOW).map(|file| {
+            let path = format!("/proc/thread-self/fd/{}\0", file.as_raw_fd()).into_bytes();
+            let call = call.with(argument, path.as_ptr() as usize);
+            Pinned { call, directories: Vec::new(), _file: Some((file, path)), failure: None }
+        }))
     }
 
     /// Whether the call can change nothing but `names`.

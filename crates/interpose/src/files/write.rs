@@ -147,6 +147,18 @@ impl Written {
         all.into_iter().rev().take(count).map(|(&start, (_, bytes))| (start, &bytes[..]))
     }
 
+    /// Those from that position on, joined where they touch.
+    fn stretches_from(&self, first: u64) -> Vec<(u64, Vec<u8>)> {
+        let mut all = Vec::<(u64, Vec<u8>)>::new();
+        for (&start, (_, bytes)) in self.held_back.iter().filter(|(_, (position, _))| *position >= first) {
+            match all.last_mut() {
+                Some((last, joined)) if *last + joined.len() as u64 == start => joined.extend(bytes),
+                _ => all.push((start, bytes.clone())),
+            }
+        }
+        all
+    }
+
     /// From the first of those to the last.
     fn span(&self) -> Option<Range<u64>> {
         let (last, bytes) = self.held().next_back()?;
@@ -469,11 +481,16 @@ impl Session<'_> {
         });
         let claims = claims.collect();
         self.recorder.await_lease();
-        let files = &mut self.outside.files;
-        files.claims.subject.clone_from(&files.table[fd].found.at.path);
+        self.choose_subject();
         self.claim(Stage::Begun, claims, None);
         self.outside.files.run.claimed.get_or_insert_with(clock);
         self.list_before_change(fd);
+    }
+
+    fn choose_subject(&mut self) {
+        let (written, files) = (self.written_files(), &mut self.outside.files);
+        let at = written.into_iter().map(|fd| &files.table[fd].found.at).min_by_key(|at| at.host.is_some());
+        files.claims.subject = at.cloned().unwrap_or_default();
     }
 
     fn unpublished_claims(&self) -> Vec<Claim> {
@@ -620,6 +637,7 @@ impl Session<'_> {
             self.may_have_changed(&claim, since).then_some((fd, claim))
         });
         let surplus: Vec<_> = surplus.collect();
+        self.choose_subject();
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
         let spans =
             Vec::from_iter(written.iter().map(|&fd| self.outside.files.table[fd].written.as_ref()?.span()));
@@ -673,9 +691,29 @@ impl Session<'_> {
         self.outside.files.run.note_made();
     }
 
-    /// On NFS each write has returned before the next is sent. So only the first that is missing, or the one before it, can
-    /// be on its way. Returns the files of those that are watched for that.
+    /// Returns the files that a predecessor may yet write to, which are now watched for that.
     fn note_write_in_flight(&mut self) -> Vec<RawFd> {
+        let mut writes = self.last_writes_to_nfs();
+        let senders = self.in_job_directory(|log| log.unended(log.incarnation)).len();
+        // Each write before the latest digest had returned. But a predecessor that was in doubt itself may be making any again.
+        let first = if senders > 1 { 0 } else { self.outside.files.run.overwrites.latest[0] };
+        for fd in self.written_files().into_iter().filter(|&fd| !self.is_uncached(fd)) {
+            let written = self.outside.files.table[fd].written.iter();
+            writes.extend(
+                written.flat_map(|it| it.stretches_from(first)).map(|(start, bytes)| (fd, start, bytes)),
+            );
+        }
+        let watched = writes.into_iter().filter_map(|(fd, start, bytes)| {
+            let at = self.outside.files.table[fd].found.at.clone();
+            let claim =
+                Claim { key: at.key(), range: start..start + bytes.len() as u64, action: Action::Write };
+            self.note_call_in_flight(&at, &claim, effects::State::Bytes(start, bytes)).then_some(fd)
+        });
+        watched.collect()
+    }
+
+    /// There each write has arrived before the next is sent. So only the first that is missing, or the one before it, can be on its way.
+    fn last_writes_to_nfs(&mut self) -> Vec<(RawFd, u64, Vec<u8>)> {
         let mut last = [None, None];
         for (fd, range) in std::mem::take(&mut self.outside.files.run.unanswered) {
             let held =
@@ -683,17 +721,12 @@ impl Session<'_> {
             let Some((_, bytes)) = held.filter(|_| self.is_uncached(fd)) else { continue };
             let state = effects::State::Bytes(range.start, bytes.clone());
             let is_there = effects::Effect::new(state.clone(), false).look(borrow(fd)).as_ref() == Ok(&state);
-            last = [last[1].take(), Some((fd, range, state))];
+            last = [last[1].take(), Some((fd, range.start, bytes.clone()))];
             if !is_there {
                 break;
             }
         }
-        let watched = last.into_iter().flatten().filter_map(|(fd, range, state)| {
-            let at = self.outside.files.table[fd].found.at.clone();
-            self.note_call_in_flight(&at, &Claim { key: at.key(), range, action: Action::Write }, state)
-                .then_some(fd)
-        });
-        watched.collect()
+        last.into_iter().flatten().collect()
     }
 
     fn surplus(&mut self, fd: RawFd) -> Option<Range<u64>> {

@@ -128,7 +128,7 @@ fn doubt_about_resumes(job: &Job, blocking: &Blocking) -> Option<String> {
     ))
 }
 
-/// The last rank to end fences the calls that lost machines may still have on their way to an NFS server.
+/// The last rank to end fences the calls that lost machines may still have under way.
 fn doubts_after_fencing(
     job: &Job,
     board: &Board<File>,
@@ -142,7 +142,9 @@ fn doubts_after_fencing(
     };
     let fenced = outlast(|| {
         let job = job.directory(blocking);
-        if !regrow_nfs::is_at(rustix::fs::CWD, job.path().as_os_str().as_encoded_bytes()) {
+        let is_shared =
+            rustix::fs::statfs(job.path()).is_ok_and(|it| regrow_undo::identity::is_shared(it.f_type));
+        if !is_shared && !regrow_nfs::exists(job.path().join("in-flight")) {
             return Ok(Vec::new());
         }
         job.require_own()?;
@@ -162,7 +164,8 @@ impl RankProcess {
         let is_untouched =
             board.has_real_address() && board.incarnation() == 0 && !board.is_own_disk_in_use();
         let needs_sync = job.description().protection && (!is_untouched || has_unlisted(board));
-        let may_have_lost_any = job.description().protection && (board.ranks_here() != 0 || board.leg() > 0);
+        let has_lost_any = member.view().roster.ranks.distinct().any(|it| it.incarnation > 0);
+        let may_have_lost_any = job.description().protection && (has_lost_any || board.leg() > 0);
         if board.ranks_here() == 0 && !needs_sync && !may_have_lost_any {
             return member.propose(exit);
         }

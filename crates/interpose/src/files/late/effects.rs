@@ -7,7 +7,7 @@ use rustix::fs::{AtFlags, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 /// A long write is sent in several requests, and none is shorter than this.
 const BLOCK: usize = 4096;
@@ -16,6 +16,8 @@ const BLOCK: usize = 4096;
 pub enum State {
     Bytes(u64, Vec<u8>),
     Length(u64),
+    /// Where the file ended, and how the bytes begin. Only `in_flight::appends` can look for those.
+    Append(u64, Vec<u8>),
     /// Whether the directory has this name. A rename does nothing once its source has gone.
     Name(Vec<u8>, bool),
     /// No look can tell whether it has landed.
@@ -35,7 +37,10 @@ pub struct Effect {
 
 fn read(file: BorrowedFd, range: Range<u64>) -> Result<Vec<u8>> {
     let mut found = vec![0; range.end.saturating_sub(range.start) as usize];
-    let len = with_own(file.as_raw_fd(), OFlags::RDONLY | OFlags::DIRECT, |file| {
+    let len = with_own(file.as_raw_fd(), OFlags::RDONLY, |file| {
+        if !regrow_nfs::bypass_cache(file.as_fd())? {
+            regrow_undo::identity::refresh(file)?;
+        }
         rustix::io::pread(file, &mut found[..], range.start)
     })?;
     found.truncate(len);
@@ -104,7 +109,7 @@ impl Effect {
                 Err(Errno::NOENT) => State::Name(name.clone(), false),
                 found => found.map(|_| State::Name(name.clone(), true))?,
             },
-            State::Opaque => State::Opaque,
+            State::Append(..) | State::Opaque => State::Opaque,
         })
     }
 

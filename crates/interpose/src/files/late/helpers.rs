@@ -1,4 +1,4 @@
-//! The calls that children and scripts have under way on NFS. A resume has to know of them, and so has a successor
+//! The calls that children and scripts have under way. A resume has to know of them, and so has a successor
 //! that runs a command again (`in_flight`).
 //!
 //! ```text
@@ -7,21 +7,23 @@
 //!
 //! A note lasts until its thread closes a descriptor, starts or awaits a program, or exits. So a run of writes needs one.
 
+use crate::files::change::at;
 use crate::files::claims::{Action, Claim, Key, Log, Origin, Unended, key};
 use crate::files::file_times::calendar;
-use crate::files::location::Location;
+use crate::files::location::{Location, open_path};
 use crate::files::names::{Name, unless_absent};
-use crate::files::{path_of, this_host};
+use crate::files::this_host;
 use crate::outage::patiently;
 use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
+use regrow_nfs::Process;
 use regrow_shm::Board;
 use regrow_undo::identity::FileId;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::Result;
 use std::cell::Cell;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 thread_local! {
@@ -37,24 +39,42 @@ fn own_name(board: &Board<BorrowedFd>) -> Vec<u8> {
     format!("helping/{}.{:x}.{}", board.rank(), this_host(), thread()).into()
 }
 
-/// The path that the call changes on NFS, and the file if it has that open.
-fn subject(call: Syscall) -> Option<(Vec<u8>, Option<FileId>)> {
+/// The path that the call changes, whether that is on an own disk, and the file if it has that open.
+fn subject(call: Syscall) -> Option<(Vec<u8>, bool, Option<FileId>)> {
     let Some(place) = crate::route::place_of(call) else {
         let (fd, _) = changed_through_descriptor(call).filter(|it| it.0 >= 0)?;
-        return regrow_nfs::is_regular(borrow(fd)).ok()?.then(|| (path_of(fd), FileId::of(borrow(fd)).ok()));
+        let at = is_stored(borrow(fd)).then(|| Location::of(borrow(fd)).ok())??;
+        return Some((at.path, at.host.is_some(), Some(at.id)));
     };
     let path = call.path(place.argument);
-    regrow_nfs::is_at(crate::files::change::at(place.directory), path).then_some(())?;
     let name = Name::of(place.directory, path).ok()?;
-    let is_void = |flags| flags & O_TRUNC == 0 && (flags & O_CREAT == 0 || name.file.is_some());
-    (!crate::files::flags_of(call, place).is_some_and(is_void)).then(|| (name.path(), None))
+    let is_file = || open_path(at(place.directory), path).is_ok_and(|it| !is_special(it.as_fd()));
+    let changes =
+        |flags| if name.file.is_some() { flags & O_TRUNC != 0 && is_file() } else { flags & O_CREAT != 0 };
+    let is_change =
+        !name.directory.path.is_empty() && crate::files::flags_of(call, place).is_none_or(changes);
+    is_change.then(|| (name.path(), name.directory.host.is_some(), None))
+}
+
+fn is_special(file: BorrowedFd) -> bool {
+    rustix::fs::fstat(file).is_ok_and(|it| ![S_IFREG, S_IFLNK].contains(&(it.st_mode & S_IFMT)))
+}
+
+/// Whether it is a regular file that has a name.
+fn is_stored(file: BorrowedFd) -> bool {
+    let status =
+        rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE);
+    status.is_ok_and(|it| u32::from(it.stx_mode) & S_IFMT == S_IFREG && it.stx_nlink > 0)
 }
 
 /// In a script or a child: comes before a change.
 pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
     crate::files::trail::keep_before_removal(board, call);
-    let may_be_lost = board.has_real_address() && !crate::threads::is_rank();
-    let Some((path, file)) = may_be_lost.then(|| subject(call)).flatten() else { return };
+    let subject = (!crate::threads::is_rank()).then(|| subject(call)).flatten();
+    // A successor on another computer does not have that file.
+    let Some((path, is_on_own_disk, file)) = subject.filter(|it| !it.1 || !board.has_real_address()) else {
+        return;
+    };
     let noted = (thread(), key(&(&path, file)));
     // The calls that write the new note must not end it.
     if NOTED.take() == noted {
@@ -62,13 +82,14 @@ pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
     }
     let by = Unended {
         incarnation: board.incarnation(),
-        origin: Origin { computer: regrow_nfs::this_computer(), host: this_host(), path },
+        origin: Origin::here(Process::this(), path, is_on_own_disk),
         time: calendar(),
         claims: vec![Claim::whole(noted.1, Action::Write)],
     };
     let (log, bytes) = (Log::of_rank(board), postcard::to_stdvec(&(by, file)).expect("a Vec has room"));
     let _lifted = crate::lift_limits();
-    if let Err(errno) = patiently(|_| log.write(log.open(&own_name(board), OFlags::SYNC)?, &bytes))
+    let flags = if is_on_own_disk { OFlags::empty() } else { OFlags::SYNC };
+    if let Err(errno) = patiently(|_| log.write(log.open(&own_name(board), flags)?, &bytes))
         && !board.is_dismissed()
     {
         crate::script::halt_by(board, &format!("a command cannot use the job directory: {errno}"));
@@ -101,7 +122,7 @@ impl Log {
         })
     }
 
-    /// What this rank's had under way on other computers. A file that the resume has taken away is in no danger.
+    /// What this rank's had under way. A file that the resume has taken away is in no danger.
     pub(super) fn unended_of_helpers(&self) -> Result<Vec<Unended>> {
         let mut all = Vec::new();
         for name in self.list(b"helping")?.iter().filter(|it| it.starts_with(&format!("{}.", self.rank))) {
@@ -109,7 +130,7 @@ impl Log {
             let Ok((by, file)) = postcard::from_bytes::<(Unended, Option<FileId>)>(&bytes) else { continue };
             let is_there =
                 |id| Location { id, host: None, path: by.origin.path.clone() }.find(Duration::ZERO).is_some();
-            if by.origin.computer != regrow_nfs::this_computer() && file.is_none_or(is_there) {
+            if file.is_none_or(is_there) {
                 all.push(by);
             }
         }

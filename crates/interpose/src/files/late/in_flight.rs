@@ -1,28 +1,34 @@
-//! The last call of a computer that was cut off from an NFS server lands whenever the link heals.
-//! If only the reply was lost, it may be made a second time.
+//! The last call of a machine that has frozen, or is cut off from its file server, lands whenever that wakes or the link heals.
+//! If only the reply was lost, NFS may make it a second time.
 //!
 //! ```text
 //! JOB/in-flight/n017.7.1f3a    a call that rank 7 may have had under way on n017. It outlasts failures and legs
 //! ```
 //!
-//! The rank's successors look at that file before they change the same part, before each capture and as they end, until the
-//! computer is heard of again (`regrow_nfs::Heard`), or the user deletes the record. A write that has landed over later ones is
-//! undone if nobody has read the file since. Any other harm halts the job. One that could still be done when the rank ends is
-//! left to `ending`.
+//! The rank's successors look at that file before they change the same part, before each capture and as they end, until its
+//! process has provably stopped (`fate`), or the user deletes the record. A write that has landed over later ones is undone if
+//! nobody has read the file since. Any other harm halts the job. One that could still be done when the rank ends is left to `ending`.
 
+mod appends;
+mod deleted;
 mod ending;
+mod fate;
+
+pub use appends::MOST_SOUGHT;
 
 use super::effects::{Effect, State};
-use super::{BRIEF, last_read, read_list};
-use crate::files::claims::{Action, Claim, Log, Tick, Unended, frames, key};
+use super::{BRIEF, last_read, last_read_if_shown, read_list};
+use crate::files::claims::{Action, Claim, Log, Origin, Tick, Unended, frames, key};
 use crate::files::file_times::calendar;
 use crate::files::location::{Location, THOROUGH, reopen};
 use crate::files::{Files, join, parent, show, sleep};
 use crate::syscall::borrow;
 use crate::{Session, doubt};
-use regrow_nfs::Heard;
+use appends::Tally;
+use fate::Fate;
 use regrow_shm::{Board, fd};
 use regrow_undo::fence::doubt_about_past;
+use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
@@ -32,8 +38,6 @@ use std::time::Duration;
 
 /// How long a request may trail a later one of the same computer.
 const TRAIL: Duration = Duration::from_secs(2);
-/// The daemons of one leg start within this time of each other.
-const LAUNCH: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -51,24 +55,14 @@ pub struct Watch {
     name: String,
     record: Record,
     effect: Effect,
+    /// In the place of that, for an append.
+    appended: Option<Tally>,
     /// The cut and the file's time of last access, when it was last seen unharmed.
     unread: Option<(u64, Timespec)>,
     /// It has been seen changed, and not by this rank.
     has_company: bool,
     /// It can no longer land, but whether any rank has read it is known only at the end.
     is_over: bool,
-}
-
-/// What is known of a call's computer.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
-    Unheard,
-    /// It has been started again, or the user has switched it off.
-    Gone,
-    /// It has reached the server since, so the call has landed if it ever will.
-    Returned,
-    /// It has said that the call succeeded, long after it was made.
-    Landed,
 }
 
 fn job() -> Vec<u8> {
@@ -102,6 +96,11 @@ impl Watch {
         };
         Watch {
             name,
+            appended: if let State::Append(start, sought) = &state {
+                Some(Tally::new(*start, sought))
+            } else {
+                None
+            },
             effect: Effect::new(state, record.resumed.is_some()),
             record,
             unread: None,
@@ -116,8 +115,16 @@ impl Watch {
         }
     }
 
+    pub fn follow_append(&mut self, file: FileId, start: u64, bytes: &[u8]) {
+        let tally = self.appended.iter_mut().filter(|_| self.record.at.id == file);
+        tally.for_each(|it| it.follow_append(start, bytes));
+    }
+
     pub fn follow_change(&mut self, claims: &[Claim]) {
         let claims = Vec::from_iter(claims.iter().filter(|it| it.overlaps(&self.record.claim)));
+        if claims.iter().any(|it| it.action == Action::Write) {
+            self.appended.iter_mut().for_each(Tally::follow_other_change);
+        }
         if !claims.is_empty() && self.record.resumed.is_none() {
             self.effect.follow_change(&claims, &self.record.claim);
         }
@@ -135,7 +142,7 @@ impl Watch {
     }
 
     fn fate(&self, log: &mut Log) -> Result<Fate> {
-        let Record { by, claim, found, resumed, .. } = &self.record;
+        let Record { by, at, claim, found, resumed, .. } = &self.record;
         let is_this = |(incarnation, late): &(u32, Vec<Claim>)| {
             *incarnation == by.incarnation && late.iter().any(|it| it.overlaps(claim))
         };
@@ -143,14 +150,12 @@ impl Watch {
         if is_listed_here && frames(&mut read_list(log)?).iter().any(is_this) {
             return Ok(Fate::Landed);
         }
-        Ok(match Heard::read(&job(), &by.origin.computer)?.filter(|heard| heard.time > by.time) {
-            Some(heard) if heard.host != by.origin.host => Fate::Gone,
-            // What had landed by then was taken back.
-            Some(heard) if resumed.is_some_and(|resumed| heard.time < resumed + LAUNCH) => Fate::Gone,
-            Some(_) => Fate::Returned,
-            None if directory().read(self.name.as_bytes(), 0)?.is_none() => Fate::Gone,
-            None => Fate::Unheard,
-        })
+        // A record that names no computer is in one machine's copy of the job directory.
+        let is_dismissed = || Ok(by.origin.host != 0 && directory().read(self.name.as_bytes(), 0)?.is_none());
+        match by.fate(at.host.is_some(), *resumed)? {
+            Fate::Unheard => is_dismissed().map(|it| if it { Fate::Gone } else { Fate::Unheard }),
+            fate => Ok(fate),
+        }
     }
 
     fn story(&self) -> String {
@@ -178,7 +183,7 @@ impl Session<'_> {
         self.outside.files.remade.in_flight.extend(new);
     }
 
-    /// Live, for a change in doubt. Says whether a predecessor may have sent that to an NFS server from another computer.
+    /// Live, for a change in doubt. Says whether a predecessor may yet make it.
     pub(in crate::files) fn note_call_in_flight(
         &mut self,
         at: &Location,
@@ -196,14 +201,24 @@ impl Session<'_> {
         claim: &Claim,
         state: State,
     ) -> bool {
-        if at.host.is_some() {
-            return false;
-        }
         let mut senders = self.in_job_directory(|log| log.unended(log.incarnation));
-        senders.retain(|by| by.claims.iter().any(|it| it.overlaps(claim)));
-        let is_on_nfs =
-            |file: OwnedFd| regrow_undo::identity::system_of(file.as_fd()) == Ok(libc::NFS_SUPER_MAGIC);
-        if senders.is_empty() || !at.find(THOROUGH).is_some_and(is_on_nfs) {
+        if at.host.is_none()
+            && self.lacks_logs()
+            && !self.in_job_directory(|log| log.knows(log.incarnation.saturating_sub(1)))
+        {
+            let origin = Origin { computer: b"a lost machine".into(), ..Origin::default() };
+            senders.push(Unended {
+                incarnation: u32::MAX,
+                origin,
+                time: calendar(),
+                claims: vec![claim.clone()],
+            });
+        }
+        senders.retain(|by| {
+            by.claims.iter().any(|it| it.overlaps(claim))
+                && self.in_job_directory(|_| by.may_yet_land(at.host.is_some(), None))
+        });
+        if senders.is_empty() {
             return false;
         }
         self.outside.files.remade.is_due = false;
@@ -247,10 +262,10 @@ impl Session<'_> {
     /// Only their claims are known. What they had done by the time `undone` has been taken back.
     fn watch_unknown(&mut self, unended: Vec<Unended>, undone: Duration) {
         for by in unended {
-            let at = Location { path: by.origin.path.clone(), ..Location::default() };
-            let is_on_nfs =
-                rustix::fs::statfs(parent(&at.path)).is_ok_and(|it| it.f_type == libc::NFS_SUPER_MAGIC);
-            if let Some(claim) = by.claims.first().filter(|_| is_on_nfs).cloned() {
+            let host = by.origin.is_on_own_disk.then_some(by.origin.host);
+            let at = Location { path: by.origin.path.clone(), host, ..Location::default() };
+            let may_land = self.in_job_directory(|_| by.may_yet_land(host.is_some(), Some(undone)));
+            if let Some(claim) = by.claims.first().filter(|_| may_land).cloned() {
                 self.watch(Record {
                     by,
                     at,
@@ -268,8 +283,9 @@ impl Session<'_> {
         let name = format!("{computer}.{rank}.{:x}", key(&(record.by.time, &record.claim)));
         if self.outside.files.remade.in_flight.iter().all(|it| it.name != name) {
             let (log, bytes) = (directory(), postcard::to_stdvec(&record).expect("a Vec has room"));
+            self.in_job_directory(|_| deleted::mark(record.at.id));
             self.in_job_directory(|_| log.write(log.open(name.as_bytes(), OFlags::empty())?, &bytes));
-            let read = record.at.find(Duration::ZERO).and_then(|file| last_read(file.as_raw_fd()));
+            let read = record.at.find(Duration::ZERO).and_then(|file| last_read_if_shown(file.as_raw_fd()));
             let unread = read.map(|read| (self.recorder.cut(), read));
             self.outside.files.remade.in_flight.push(Watch { unread, ..Watch::new(name, record) });
         }
@@ -298,6 +314,10 @@ impl Session<'_> {
         for watch in &mut self.outside.files.remade.in_flight {
             if !watch.has_company && written.overlaps(&watch.record.claim) {
                 let _lifted = crate::lift_limits();
+                if !watch.effect.is_overtaken() {
+                    // Whatever has been read so far was right.
+                    watch.unread = last_read_if_shown(fd).map(|read| (self.recorder.cut(), read));
+                }
                 let unread =
                     watch.unread.filter(|it| watch.effect.is_mendable() && Some(it.1) == last_read(fd));
                 may_have_landed |=
@@ -327,8 +347,7 @@ impl Session<'_> {
             }
         }
         let files = &self.outside.files;
-        if is_ending && (files.remade.has_changed || !files.remade.reads.is_empty()) && files.claims.is_remote
-        {
+        if is_ending && (files.remade.has_changed || !files.remade.reads.is_empty()) {
             self.review_calls_of_others();
         }
     }
@@ -336,20 +355,19 @@ impl Session<'_> {
     /// Says whether the call may yet land.
     fn review(&mut self, watch: &mut Watch, is_ending: bool) -> bool {
         let fate = self.in_job_directory(|log| watch.fate(log));
-        if fate == Fate::Returned && !watch.is_over {
+        if fate == Fate::Returned && !watch.is_over && watch.record.at.host.is_none() {
             sleep(TRAIL);
+        }
+        if watch.appended.is_some() {
+            return self.review_append(watch, fate, is_ending);
         }
         let doing = format!("look at {}", show(&watch.path()));
         let (file, found) = match watch.record.resumed {
             Some(_) => (None, State::Opaque),
             None => {
                 let patience = if is_ending || fate != Fate::Unheard { THOROUGH } else { BRIEF };
-                let Some(file) = watch.record.at.follow(patience) else {
-                    let has_ended = fate != Fate::Gone && (is_ending || fate != Fate::Unheard);
-                    if has_ended && (watch.effect.is_overtaken() || watch.has_company) {
-                        watch.doubt_missing_file();
-                    }
-                    return fate == Fate::Unheard;
+                let Some(file) = watch.follow(patience) else {
+                    return self.review_missing(watch, fate, is_ending);
                 };
                 let read = last_read(file.as_raw_fd());
                 watch.unread = watch.unread.filter(|unread| Some(unread.1) == read);
@@ -386,7 +404,8 @@ impl Session<'_> {
                 format!("{}. Switch that machine off and delete JOB/in-flight/{}, or the job may end with a doubt", watch.story(), watch.name)
             });
         }
-        watch.unread = file.and_then(|file| Some((self.recorder.cut(), last_read(file.as_raw_fd())?)));
+        watch.unread =
+            file.and_then(|file| Some((self.recorder.cut(), last_read_if_shown(file.as_raw_fd())?)));
         watch.is_over = fate != Fate::Unheard;
         fate == Fate::Unheard || fate != Fate::Gone && watch.has_company && watch.can_be_fenced()
     }
@@ -397,7 +416,8 @@ impl Session<'_> {
         self.recorder.await_lease();
         // An archive may have been taken of the late bytes.
         (self.recorder.cut() == cut && watch.effect.is_mendable()).then_some(())?;
-        let file = reopen(file.as_raw_fd(), OFlags::RDWR | OFlags::DIRECT).ok()?;
+        let file = reopen(file.as_raw_fd(), OFlags::RDWR).ok()?;
+        regrow_nfs::bypass_cache(file.as_fd()).ok()?;
         let (lost, read) = (watch.effect.lost_in(*start, bytes), last_read(file.as_raw_fd())?);
         watch.unread = Some((cut, self.mend(&file, &watch.record.claim, &lost, read)?));
         Some(())

@@ -1,4 +1,4 @@
-//! What the rank has read of files on servers, and so whether it can have been given a late write's bytes.
+//! What the rank has read of files, and so whether it can have been given a late write's bytes.
 
 use crate::files::Files;
 use crate::files::file_times::calendar;
@@ -25,10 +25,8 @@ impl Files {
     /// Live or in replay, after a read that has asked for `len` bytes.
     pub(in crate::files) fn note_read(&mut self, fd: RawFd, at: Option<u64>, len: usize, result: Returned) {
         let found = &self.table[fd].found;
-        if found.at.host.is_none() {
-            let start = at.unwrap_or(found.offset.saturating_sub(result.max(0) as u64));
-            self.remade.reads.note_until(found.at.id, start..start.saturating_add(len as u64), calendar());
-        }
+        let start = at.unwrap_or(found.offset.saturating_sub(result.max(0) as u64));
+        self.remade.reads.note_until(found.at.id, start..start.saturating_add(len as u64), calendar());
     }
 }
 

@@ -10,24 +10,26 @@ use crate::{Session, doubt};
 use regrow_undo::fence::{NOTES, Note, Sign, doubt_about_future, doubt_about_past};
 use regrow_undo::identity::FileId;
 use regrow_undo::printed::Printed;
-use rustix::fs::{CWD, OFlags};
+use rustix::fs::OFlags;
 use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
 
 impl Watch {
-    /// No call can harm a file that has been deleted, but one that is not found may only have been moved.
-    pub(super) fn doubt_missing_file(&self) {
-        if !matches!(self.record.state, State::Name(..)) {
-            doubt::note(&doubt_about_future(&format!("{}. It has been moved or deleted", self.story())));
-        }
-    }
-
     /// A call that changes a name does not depend on which file has it.
     pub(super) fn can_be_fenced(&self) -> bool {
-        matches!(self.record.state, State::Bytes(..) | State::Length(_)) && regrow_nfs::is_at(CWD, &job())
+        matches!(self.record.state, State::Bytes(..) | State::Length(_) | State::Append(..))
     }
 }
 
 impl Session<'_> {
+    /// The launcher would go on printing to the old file, and a copy of the job directory does not show which rank is the last.
+    pub(super) fn can_fence(&mut self, watch: &Watch) -> bool {
+        let printed = Printed::name(watch.record.at.id);
+        watch.can_be_fenced()
+            && !self.lacks_logs()
+            && self.in_job_directory(|log| log.read(printed.as_bytes(), 0)).is_none()
+    }
+
     /// The call does not show in its file, which is as `found`.
     pub(super) fn leave_to_last_rank(&mut self, watch: &Watch, fate: Fate, found: &State) {
         let (record, signs) = (&watch.record, watch.effect.signs(found));
@@ -35,11 +37,7 @@ impl Session<'_> {
         // Nobody knows what other ranks have left there, so only what differs from the call is sure to be theirs.
         let may_show =
             watch.has_company && (matches!(record.state, State::Length(_)) || signs.contains(&None));
-        // The launcher would go on printing to the old file.
-        let printed = Printed::name(record.at.id);
-        let can_be_fenced = watch.can_be_fenced()
-            && *found != State::Opaque
-            && self.in_job_directory(|log| log.read(printed.as_bytes(), 0)).is_none();
+        let can_be_fenced = *found != State::Opaque && self.can_fence(watch);
         if is_a_threat && (may_show || !can_be_fenced) {
             return doubt::note(&doubt_about_future(&watch.story()));
         } else if may_show {
@@ -52,12 +50,13 @@ impl Session<'_> {
         self.outside.files.remade.reads.may_include(record.at.id, &record.claim.range, record.by.time)
     }
 
-    fn leave_note(&mut self, watch: &Watch, signs: Vec<Sign>) {
+    pub(super) fn leave_note(&mut self, watch: &Watch, signs: Vec<Sign>) {
         // A resume may have brought it back as a copy.
         let (at, identify) = (&watch.record.at, |file: OwnedFd| FileId::of(file.as_fd()).ok());
+        let patience = if watch.is_deleted() { Duration::ZERO } else { BRIEF };
         if watch.can_be_fenced() {
             let note = Note {
-                file: at.find(BRIEF).and_then(identify).unwrap_or(at.id),
+                file: at.find(patience).and_then(identify).unwrap_or(at.id),
                 path: at.path.clone(),
                 story: watch.story(),
                 has_read: self.may_have_read(watch),
@@ -81,15 +80,20 @@ impl Session<'_> {
                 Ok((watch.fate(log)?, has_changed == Some(true)))
             });
             let has_read = self.may_have_read(&watch);
-            let is_concerned = fate != Fate::Gone && (has_changed || has_read);
-            let Some(file) = is_concerned.then(|| watch.record.at.follow(THOROUGH)).flatten() else {
-                if is_concerned && has_changed {
-                    watch.doubt_missing_file();
-                }
+            if fate == Fate::Gone || !has_changed && !has_read {
+                continue;
+            }
+            // What the rank of an append has counted shows whether that has landed, whoever else has appended.
+            let is_append = watch.appended.take().is_some();
+            watch.has_company = has_changed && !is_append;
+            let Some(file) = watch.follow(THOROUGH) else {
+                self.review_missing(&mut watch, fate, true);
                 continue;
             };
+            if is_append {
+                continue;
+            }
             let found = has_changed.then(|| watch.effect.look(file.as_fd()).unwrap_or(State::Opaque));
-            watch.has_company = has_changed;
             match found.filter(|_| fate == Fate::Unheard) {
                 Some(State::Opaque) => doubt::note(&doubt_about_future(&watch.story())),
                 Some(found) if watch.effect.would_harm(&found) => {
