@@ -91,6 +91,7 @@ fn supervise(
 ) -> Result<Ending> {
     let mut interruption: Option<(i32, Time)> = None;
     let (mut next_chores, mut told_of_wait, mut proposed) = (Time::ZERO, false, None);
+    allocation.inspect(|_| slurm::watch_for_reboots(job.path()));
     loop {
         // Slurm may take any time to grant a step, and ends the wait itself at the time limit.
         if !daemons.has_step() {

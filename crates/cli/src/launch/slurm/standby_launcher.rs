@@ -99,6 +99,7 @@ impl Orders {
                 continue;
             }
             if !std::mem::replace(&mut has_taken_over, true) {
+                super::watch_for_reboots(&self.job);
                 if self.can_resume()
                     && let Err(cause) = self.submit_requeuer(&batch_host)
                 {
