@@ -1,0 +1,60 @@
+# A lost machine's unfinished change
+
+## The problem
+
+A call that has entered the kernel cannot be recalled. [On NFS](nfs-calls-in-flight.md) a successor watched its predecessor's last call. Elsewhere the job relied on the late process to report itself, and on a search for old bytes.
+Three tests showed a wrong file with code 0 on a local disk: the write landed after the job's end, after a second failure, or after a resume. By reading, Lustre and GPFS were the same.
+On NFS, an append could still be made twice, and [the limit that was meant to stop that](nfs-appends.md) tore lines.
+
+A job that loses 84 machines, most of them for good, must not end with a doubt for each.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A doubt for every change that was claimed and never ended | Right and short. But if ranks write for 1% of the time, 57% of such runs get one. Not built |
+| Kill the predecessor | Works only on one computer, where it would hide the cluster's problem from the tests. Not built |
+| Rely on Lustre and GPFS, which evict a silent client | That voids its cache, but not a process that froze before it took a lock. Relied on only for the cache |
+| Watch the call as on NFS, everywhere, and find more proofs that it is over | Chosen |
+
+## The decision
+
+Each claim that has not ended names its computer, its boot and its process. A successor watches the call unless one of these holds (`interpose/src/files/late/in_flight/fate.rs`):
+
+| Proof | Notes |
+|---|---|
+| `/proc` shows the process dead, or stopped by a signal | Its lease has ended, so it cannot enter another call. For a local disk, an interruptible sleep will do too. A thread that a debugger holds counts as inside its call |
+| A daemon on that computer lists the user's living processes, and this is not among them | It used to say only that it had sent `SIGKILL`. It now first asks the file server of the working directory, and waits up to 3 s for its word to be written as it exits |
+| That computer has another boot id, or `regrow kill` has said so | As before, now on every file system |
+| Slurm shows a later `BootTime` and `SlurmdStartTime` | The launcher asks, ever less often, while there is a record for that node |
+| The file is on another computer's own disk | No successor has that file |
+
+Slurm's controller works `BootTime` out as its own time less the node's uptime, at each registration, and clears it when it wants a new one. A paused virtual machine's uptime stands still, so that alone would pass for a reboot.
+With Slurm 22.05, `SLURM_TIME_FORMAT=%s` gave both times in seconds, and a node that was down and out of the allocation showed the new ones once its `slurmd` was back.
+That Slurm has finished with a node was considered as a proof, and not used: it does not pass through the file server, so a request may still wait behind a broken link.
+
+**Which writes.** On NFS each has arrived before the next. Elsewhere, every write before the latest digest had returned, so the candidates are that one and the writes that continue it at the file's end: two stretches for a file, of 64 MiB at most.
+
+**Appends** land at any later end. The rank counts the copies of the append's first 4 KiB that it has itself appended since, and the file must have as many. The same count guards the copy that fences it. The study that led here had them always leave a doubt.
+
+**Deleted files.** The coastal example replaces its restart file at each output. A write to the old one is harmless, but "not found" may mean "moved", which left a doubt. The rank that takes a watched file's last name now says so.
+
+## Wrong guesses
+
+- That a copy fences a truncation. A new test showed that `open` with `O_TRUNC`, frozen before it had looked its path up, emptied the copy. On NFS that hole had been there all along. Such a call is now made through a descriptor of the file.
+- That a truncation of an empty file needs no watch. It empties what is written later.
+- That the daemon knew of every loss. The sign that it used stays zero on loopback addresses, so at first no simulated machine was fenced.
+
+## What remains
+
+- A machine that wakes, lands a call and is rebooted, with no daemon of the job's there in between, looks like one that crashed. A rank's write, append, truncation or change of name shows in the last look at its file.
+  A change of attributes, a command's call, and one that only a resume has found do not. To doubt those would put a doubt on every crash that is followed by a reboot.
+- A client that writes its cache back over another's later bytes, long after the call returned, is followed only for the latest writes. Lustre, GPFS and Ceph rule that out by their locks.
+- A late creation of a file cannot be fenced, so a machine that is lost for good in that instant leaves a doubt.
+- A job on a local disk that is killed in a write, and resumed in another container, cannot see the old process, and gets a doubt.
+- Nothing was run on Lustre or GPFS. `ramfs`, shared by computers with their own names and boot ids, stood for them.
+- The costs were not measured: a longer claim, a synced note for each file that a command changes on any file server, and two copies of a watched write in the rank's memory.
+
+## Tests
+
+`leases::`, `operator/rebooted-node-leaves-a-doubt` with a real Slurm, and the coastal example through 20 losses of the machine that writes: `coast::` on a local disk, and `tests/emulated/cases/coast-20-losses.sh` on NFS, with a power cut and a reboot each time.
