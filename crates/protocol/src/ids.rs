@@ -117,6 +117,7 @@ pub struct CheckpointId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Basis {
     /// Its tails leave out what receivers captured in this round. It counts only if that is committed.
+    /// With [own schedules](crate::durability) it leans on its receivers, and the number counts its revisions.
     Provisional(Round),
     /// Its tails leave out only what durable checkpoints contain.
     SelfContained,

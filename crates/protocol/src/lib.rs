@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 pub mod carry;
+pub mod durability;
 mod first_placement;
 pub mod forecast;
 pub mod halt;

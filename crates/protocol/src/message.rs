@@ -114,6 +114,7 @@ pub enum Message {
         by: IncarnationId,
         committed: Committed,
     },
+    /// The body is the greatest [pledge](crate::durability::Pledge) that it has, if any.
     Sealed {
         by: IncarnationId,
         receipts: Option<ReceiptLog>,
@@ -184,6 +185,9 @@ pub enum Message {
         of: IncarnationId,
         comparison: Comparison,
     },
+
+    /// Only in a job whose ranks have their own schedules.
+    Durability(crate::durability::Message),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

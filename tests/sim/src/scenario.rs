@@ -37,6 +37,8 @@ pub struct Scenario {
     pub lanes: Option<LaneSettings>,
     pub carrying: CarrySettings,
     pub checkpoint_every: Duration,
+    /// In place of rounds.
+    pub has_own_schedules: bool,
     pub archive_every: Option<Duration>,
     /// When the user asks the job to stop.
     pub stop_after: Option<Duration>,
@@ -125,6 +127,9 @@ pub struct Focus {
     /// Store checkpoints as shares, often on more machines, and aim more failures of disks and machines at them
     #[arg(long)]
     pub shares: bool,
+    /// Let ranks checkpoint on their own schedules, in place of rounds. A seed is otherwise the same
+    #[arg(long)]
+    pub own_schedules: bool,
     /// Leave every payload to the daemons, rather than in one run of five
     #[arg(long)]
     pub no_lanes: bool,
@@ -165,6 +170,7 @@ impl Scenario {
             lanes: None,
             carrying: CarrySettings { has_logger_lanes: false, ..CarrySettings::roomy(Mode::Carry) },
             checkpoint_every: Duration::from_secs(1 << 20),
+            has_own_schedules: false,
             archive_every: None,
             stop_after: None,
             origin: None,
@@ -195,6 +201,7 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
+        scenario.has_own_schedules = focus.own_schedules;
         if focus.rebalancing && scenario.protected {
             let rng = &mut Rng::new(seed.rotate_left(24) ^ 3);
             (scenario.rebalance_after, scenario.replaced) = (Some(rng.millis(1, 300)), 100);

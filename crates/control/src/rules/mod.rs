@@ -18,6 +18,7 @@ mod placing;
 mod ranks;
 mod rehearsing;
 mod relief;
+mod repairs;
 mod safety;
 mod seats;
 mod slowness;

@@ -112,6 +112,9 @@ impl Ledger {
             Proposal::Terminated { incarnation_id } => holds(incarnation_id, &|_| {
                 self.notes.get(&incarnation_id.rank).is_none_or(|notes| !notes.is_terminated)
             }),
+            Proposal::Jump { incarnation_id, .. } | Proposal::Repaired { incarnation_id } => {
+                holds(incarnation_id, &|_| self.roster.is_unrepaired(incarnation_id.rank))
+            }
             Proposal::CaughtUp { incarnation_id } => holds(incarnation_id, &|rank| rank.recovering),
             Proposal::AwaitedLease { incarnation_id, .. } => holds(incarnation_id, &|_| {
                 self.notes
@@ -189,6 +192,11 @@ impl Ledger {
                 self.revise()
                     .ranks
                     .update(incarnation_id.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
+            }
+            Proposal::Jump { incarnation_id, checkpoint } => self.jump(incarnation_id.rank, checkpoint),
+            Proposal::Repaired { incarnation_id } => {
+                self.revise();
+                self.note_in_repairs(|repairs| repairs.handle_repaired(incarnation_id.rank));
             }
             Proposal::GiveUpRound { round } => self.revise().round = round + 1,
             Proposal::Commit { round } => {
@@ -304,6 +312,7 @@ impl Ledger {
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
         self.note_restart(rank);
+        self.note_in_repairs(|repairs| repairs.handle_restart(rank));
         self.forget_output(rank);
         if self.is_doomed(rank) {
             self.orders_mut().doomed_ranks.retain(|incarnation_id| incarnation_id.rank != rank);
@@ -334,6 +343,10 @@ impl Ledger {
     }
 
     pub(super) fn restart(&mut self, rank: Rank, home: MachineId, reason: String) {
+        let left = self.home(rank);
+        if left != home {
+            self.note_in_repairs(|repairs| repairs.handle_lost_log(left));
+        }
         let incarnation = self.reincarnate(rank, home);
         self.record(What::RankRestarted {
             rank,

@@ -23,6 +23,7 @@ impl Ledger {
         margin = margin.min(self.voters.margin(is_gone).unwrap_or(margin));
         margin = margin.min(self.margin_of_copies(is_gone));
         margin = margin.min((self.k - 1).saturating_sub(self.holders_gone(suspects)));
+        margin = margin.min((self.k - 1).saturating_sub(self.logs_gone(suspects).len()));
         // No rank's machine or latest set is lost while the job runs, so they seldom need a look.
         let is_sound = suspects.is_empty() && self.roster.end.is_none();
         for placement in self.roster.ranks.distinct() {
@@ -44,6 +45,7 @@ impl Ledger {
         let is_kept = |id| !self.roster.is_lost(id);
         self.have_last_copies(silent)
             || self.may_be_last_holders(silent)
+            || self.may_have_last_logs(silent)
             || self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(|set| {
                 set.is_readable(self.k, is_kept)
                     && !set.is_readable(self.k, |id| is_kept(id) && !silent.contains(&id))
@@ -112,6 +114,7 @@ impl Ledger {
         let is_whole = |rank: &Placement| !rank.recovering && rank.sets.len() == 1;
         self.roster.ranks.distinct().all(is_whole)
             && self.holders_gone(&BTreeSet::new()) == 0
+            && self.roster.repairs.as_ref().is_none_or(|repairs| repairs.are_over())
             && self.voters.are_complete()
             && self.shortages().next().is_none()
             && self.roster.recounts.is_empty()

@@ -5,12 +5,14 @@
 //! the job never claims more redundancy than it has.
 
 mod placing;
+mod pledging;
 mod stored;
 
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, Writer};
 use crate::roster::{Proposal, ReplicaSet, Shortage};
 use crate::{Basis, CheckpointId, CopyId, Holder, IncarnationId, MachineId, Mark, Rank, Round, Time};
+use pledging::Pledging;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +28,8 @@ const DISGRACE: Duration = Duration::from_secs(60);
 /// The same for one that has lost a copy. It doubles with each that it loses.
 const DISGRACE_AFTER_LOSS: Duration = Duration::from_secs(600);
 
-/// Proof that a checkpoint is written and synced so that it outlasts any k-1 machines, and that its round is committed
-/// if it is provisional. Only [`CheckpointReplicator`] can make one.
+/// Proof that a checkpoint is written and synced so that it outlasts any k-1 machines, and if it is provisional, that its round is
+/// committed or its [certificate](crate::durability::Certificate) saved. Only [`CheckpointReplicator`] can make one.
 pub struct DurableCheckpoint(Arc<Manifest>);
 
 impl DurableCheckpoint {
@@ -75,6 +77,8 @@ pub struct CheckpointReplicator {
     trouble: Option<(Time, String)>,
     /// Since when a discarded checkpoint has had no successor to deposit. That time does not count as trouble.
     idle_since: Option<Time>,
+    /// Of the latest checkpoint that has leaned on its receivers.
+    pledging: Option<Box<Pledging>>,
 }
 
 impl CheckpointReplicator {
@@ -99,6 +103,7 @@ impl CheckpointReplicator {
             losses: BTreeMap::new(),
             trouble: None,
             idle_since: None,
+            pledging: None,
         }
     }
 
@@ -160,7 +165,7 @@ impl CheckpointReplicator {
     }
 
     pub fn is_settled(&self, k: usize) -> bool {
-        self.latest.as_ref().is_none_or(|latest| latest.redundancy() >= k)
+        self.latest.as_ref().is_none_or(|latest| latest.redundancy() >= k) && !self.lacks_certificate(k)
     }
 
     /// Whether the members of the current set have too little to make more copies from.
@@ -211,9 +216,14 @@ impl CheckpointReplicator {
     /// Stores a provisional checkpoint again with its whole tails. Its round may still be committed,
     /// so the provisional copies stay where they are until this is durable.
     pub fn fall_back(&mut self, cx: &mut Context<impl World>) {
+        if let Some(whole) = self.latest.as_mut().and_then(|latest| latest.whole.take()) {
+            self.store_again(Basis::SelfContained, whole, cx);
+        }
+    }
+
+    fn store_again(&mut self, basis: Basis, manifest: Arc<Manifest>, cx: &mut Context<impl World>) {
         let Some(latest) = &mut self.latest else { return };
-        let Some(whole) = latest.whole.take() else { return };
-        (latest.id.basis, latest.manifest, latest.has_fallen_back) = (Basis::SelfContained, whole, true);
+        (latest.id.basis, latest.manifest, latest.has_fallen_back) = (basis, manifest, true);
         latest.form = Form::Undecided;
         latest.holders.clear();
         latest.attempts.clear();
@@ -257,6 +267,7 @@ impl CheckpointReplicator {
     pub fn move_to(&mut self, set: &ReplicaSet) {
         self.writer.set = set.version;
         self.members = set.members.clone();
+        self.pledging.iter_mut().for_each(|pledging| pledging.start_again());
         self.inquired = None;
         self.unanswered.retain(|machine, _| set.members.contains(machine));
         self.losses.retain(|machine, _| set.members.contains(machine));

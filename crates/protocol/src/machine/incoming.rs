@@ -265,6 +265,10 @@ impl Incoming {
         self.streams.get(&source).map_or(Mark::START, |stream| stream.received)
     }
 
+    pub fn delivered_from(&self, source: Rank) -> u64 {
+        self.streams.get(&source).map_or(Mark::START.position, |stream| stream.delivered)
+    }
+
     /// How much of each source's stream the rank will have taken before anything that now goes into its inbox.
     pub fn delivered_ends(&self) -> impl Iterator<Item = (Rank, u64)> {
         self.streams.iter().map(|(&source, stream)| (source, stream.delivered))

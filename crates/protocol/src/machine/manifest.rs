@@ -1,6 +1,7 @@
 //! What a checkpoint holds besides the rank's memory.
 
 use super::{Unrepeated, Verdict};
+use crate::durability::Positions;
 use crate::{Destination, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -43,12 +44,30 @@ pub enum Exit {
 }
 
 impl Tail {
+    /// `None` for output.
+    pub fn receiver(&self) -> Option<Rank> {
+        if let Destination::Rank(rank) = self.stream { Some(rank) } else { None }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.end - self.base.position
     }
 }
 
+/// `taken` is in order of rank.
+pub(super) fn taken_from(taken: &[(Rank, Mark)], sender: Rank) -> Mark {
+    taken.binary_search_by_key(&sender, |&(from, _)| from).map_or(Mark::START, |at| taken[at].1)
+}
+
 impl Manifest {
+    pub fn taken_from(&self, sender: Rank) -> Mark {
+        taken_from(&self.taken, sender)
+    }
+
+    pub fn taken_ends(&self) -> Positions {
+        self.taken.iter().map(|&(sender, mark)| (sender, mark.position)).collect()
+    }
+
     /// How many bytes of its tails an earlier checkpoint has too.
     pub fn tails_shared_with(&self, earlier: &Manifest) -> u64 {
         let ends = BTreeMap::from_iter(earlier.tails.iter().map(|tail| (tail.stream, tail.end)));

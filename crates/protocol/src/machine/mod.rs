@@ -5,6 +5,7 @@
 //! time passes. It acts through a [`World`].
 
 mod archiving;
+mod batches;
 mod checkpoint_replicator;
 mod events;
 mod gathers;
@@ -54,6 +55,7 @@ pub use world::{
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, IncarnationId, ORIGIN, Rank, Time};
 use archiving::Archiving;
+use batches::Batches;
 use holder::Holder;
 use hosted_rank::HostedRank;
 use pool::Pool;
@@ -110,6 +112,8 @@ pub struct Machine {
     replicas: BTreeMap<Rank, Replica>,
     holder: Holder,
     rounds: Rounds,
+    /// In place of rounds, if ranks have their own schedules.
+    batches: Batches,
     archiving: Archiving,
     /// Whether the last flush left any rank waiting for room on a link.
     is_stalled: bool,
@@ -132,6 +136,7 @@ impl Machine {
             replicas: BTreeMap::new(),
             holder: Holder::default(),
             rounds: Rounds::default(),
+            batches: Batches::default(),
             archiving: Archiving::default(),
             is_stalled: false,
         }
@@ -140,6 +145,11 @@ impl Machine {
     /// Changes [`Config::checkpoint_every`], also for the intervals that have begun. Machines need not agree on it.
     pub fn set_interval(&mut self, interval: Duration) {
         self.config.checkpoint_every = interval;
+    }
+
+    /// Says how far the calendar is ahead of this machine's clock. Ranks with their own schedules capture by the calendar.
+    pub fn set_calendar(&mut self, ahead: Duration) {
+        self.batches.calendar = ahead;
     }
 
     /// For those that follow the room that the machine has. Machines need not agree on them.
@@ -235,13 +245,16 @@ impl Machine {
         for (rank, (_, slot)) in
             self.slots.extract_if(.., |_, (incarnation_id, _)| cx.roster.has_replaced(*incarnation_id))
         {
+            if cx.roster.has_own_schedules() {
+                self.batches.handle_restart(rank, &slot, cx);
+            }
             if let (RankSlot::Hosted(mut hosted_rank), true) = (slot, cx.config.carries) {
                 hosted_rank.seal_ring(&mut self.holder.pool, cx);
             }
             cx.world.stop(rank);
         }
         self.rounds.handle_roster(cx);
-        if self.archiving.handle_roster(cx) {
+        if self.archiving.handle_roster(cx) && !cx.roster.has_own_schedules() {
             self.rounds.hear_call(cx.roster.round, false);
         }
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
@@ -260,6 +273,7 @@ impl Machine {
                         base: ORIGIN,
                         receipts: Vec::new(),
                         legacy: Vec::new(),
+                        pledge: None,
                     };
                     let slot = RankSlot::start(incarnation_id, nothing, &mut self.holder.pool, cx);
                     self.slots.insert(rank, (incarnation_id, slot));
@@ -439,6 +453,10 @@ impl Machine {
             let is_any_in_replay = hosted_ranks_mut(&mut self.slots).any(|it| it.replays_before_move());
             hosted_ranks_mut(&mut self.slots)
                 .for_each(|hosted_rank| hosted_rank.begin_moving(is_any_away, is_any_in_replay, cx));
+        }
+        if cx.roster.has_own_schedules() {
+            self.archiving.advance(&mut self.slots, cx);
+            return self.batches.advance(&mut self.slots, cx);
         }
         let is_needed = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_in_need(cx));
         if is_needed && self.rounds.opening(cx) == Opening::Uncalled {

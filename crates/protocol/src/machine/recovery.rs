@@ -15,6 +15,7 @@ use super::gathers::Gathers;
 use super::standstill::{self, Need, Standstill};
 use super::tree::may_have_cold_paths;
 use super::{Context, Manifest, Peer, World};
+use crate::durability::Pledge;
 use crate::message::{Message, ReceiptLog, Want};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
@@ -41,6 +42,8 @@ pub struct Inheritance {
     pub legacy: Vec<u8>,
     /// No predecessor has been granted a lease that began later.
     pub sealed: Time,
+    /// The greatest that the replicas have.
+    pub pledge: Option<Pledge>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is only ever returned")]
@@ -57,6 +60,7 @@ pub struct Answer {
     pub receipts: Option<ReceiptLog>,
     pub copies: Vec<CopyId>,
     pub durable: Option<CheckpointId>,
+    pub pledge: Option<Pledge>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -176,6 +180,12 @@ impl Recovery {
         }
         if self.checkpoint.is_some() && self.read(cx) {
             return self.finish(gathers, cx);
+        }
+        if self.has_nothing_to_jump_to(cx) {
+            return Progress::Hopeless(
+                "it has to start from a checkpoint that was not yet stored, since others were lost with it"
+                    .into(),
+            );
         }
         if let Some(holder) = self.needed_behind_bad_link(cx) {
             let name = cx.roster.name(holder);
@@ -362,7 +372,12 @@ impl Recovery {
             .map(|id| id.number)
             .fold(before, u64::max);
         let sealed = self.sealed.unwrap_or(cx.now);
-        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy, sealed })
+        let pledge = self.pledge().cloned();
+        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy, sealed, pledge })
+    }
+
+    fn pledge(&self) -> Option<&Pledge> {
+        self.answers.values().filter_map(|answer| answer.pledge.as_ref()).max()
     }
 
     /// `None` while a longer log might have been acknowledged than any that can be had.

@@ -7,8 +7,9 @@ use super::parcel::Parcel;
 use super::pool::Pool;
 use super::receipt_buffer::ReceiptBuffer;
 use super::{Context, Peer, World};
+use crate::durability::{self, Pledge};
 use crate::message::{Carrying, Message, OwnEnd, Part, ReceiptLog, ReceiptSpan, Writer};
-use crate::roster::Committed;
+use crate::roster::{Committed, Roster};
 use crate::{CheckpointId, CopyId, Incarnation, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -42,6 +43,7 @@ pub struct Replica {
     arriving: Parcel,
     copies: BTreeMap<CopyId, Copy>,
     durable: Option<CheckpointId>,
+    pledge: Option<Box<Pledge>>,
 }
 
 impl Copy {
@@ -59,6 +61,12 @@ impl Log {
     fn supersedes(&self) -> bool {
         self.end() >= self.inherited
     }
+}
+
+fn is_superseded(id: CheckpointId, durable: Option<CheckpointId>, roster: &Roster) -> bool {
+    durable.is_some_and(|durable| {
+        id < durable && !(roster.has_own_schedules() && durability::is_kept(id, durable))
+    })
 }
 
 /// The fields of a [`Message::Receipts`].
@@ -152,8 +160,24 @@ impl Replica {
             let is_discarded = |id: CheckpointId| {
                 discarded.is_some_and(|last| id <= last && last == CheckpointId { basis: last.basis, ..id })
             };
-            self.remove(|id| Some(id) < durable || is_discarded(id), cx);
+            let roster = cx.roster;
+            self.remove(|id| is_superseded(id, durable, roster) || is_discarded(id), cx);
             self.tell_writer(cx);
+        }
+    }
+
+    pub fn handle_pledge(
+        &mut self,
+        peer: Peer,
+        writer: Writer,
+        pledge: &Pledge,
+        cx: &mut Context<impl World>,
+    ) {
+        if self.listen(peer, writer, cx) {
+            self.pledge = self.pledge.take().max(Some(Box::new(pledge.clone())));
+            let Pledge { number, is_certified, .. } = *pledge;
+            let pledged = durability::Message::Pledged { writer, number, is_certified };
+            cx.world.send(peer, &Message::Durability(pledged), &[]);
         }
     }
 
@@ -162,7 +186,7 @@ impl Replica {
         let incarnation_id =
             IncarnationId { rank: id.checkpoint.rank, incarnation: id.checkpoint.incarnation };
         if self.copies.contains_key(&id)
-            || self.admits(incarnation_id, cx) && Some(id.checkpoint) >= self.durable
+            || self.admits(incarnation_id, cx) && !is_superseded(id.checkpoint, self.durable, cx.roster)
         {
             self.copies.insert(id, Copy::of_stored(id, cx));
             self.tell_writer(cx);
@@ -223,7 +247,12 @@ impl Replica {
             own: log.own,
         });
         let copies = self.copies.keys().copied().filter(|id| committed.admits(id.checkpoint)).collect();
-        cx.world.send(peer, &Message::Sealed { by, receipts, copies, durable: self.durable }, &[]);
+        let pledge = self.pledge.as_ref().map(|it| postcard::to_io(it, Vec::new()).expect("a Vec takes it"));
+        cx.world.send(
+            peer,
+            &Message::Sealed { by, receipts, copies, durable: self.durable },
+            &pledge.unwrap_or_default(),
+        );
     }
 
     pub fn handle_read(

@@ -3,6 +3,7 @@
 use super::recovery::Answer;
 use super::replica::{Batch, Carried, Replica};
 use super::{Context, Machine, Peer, RankSlot, World, begin_round, context};
+use crate::durability;
 use crate::message::Message;
 use crate::{Destination, Rank, Time};
 use std::collections::BTreeMap;
@@ -93,7 +94,20 @@ impl Machine {
                 _ => return,
             },
             Message::Payload { .. } => return,
-            Message::Ack(ref ack) => ack.of.rank,
+            Message::Ack(ref ack) => {
+                self.batches.handle_ack(ack);
+                ack.of.rank
+            }
+            Message::Durability(durability::Message::Pledge { writer, ref pledge }) => {
+                return replica(&mut self.replicas, writer.incarnation_id.rank)
+                    .handle_pledge(peer, writer, pledge, cx);
+            }
+            Message::Durability(ref message) => {
+                if let (Peer::Machine(from), true) = (peer, cx.roster.has_own_schedules()) {
+                    self.batches.handle_message(from, message, &mut self.slots, cx);
+                }
+                return;
+            }
             Message::Awaited { last, .. } if cx.roster.placement(last.by.rank).is_some() => last.source,
             Message::AskEnd { by, source, .. } if cx.roster.placement(by.rank).is_some() => source,
             Message::AskCompared { by, of } if cx.roster.placement(by.rank).is_some() => of.rank,
@@ -110,7 +124,11 @@ impl Machine {
             (Some((incarnation_id, RankSlot::Recovering(recovery))), message, Peer::Machine(from)) => {
                 match *message {
                     Message::Sealed { by, receipts, ref copies, durable } if by == *incarnation_id => {
-                        recovery.handle_sealed(from, Answer { receipts, copies: copies.clone(), durable });
+                        let pledge = postcard::from_bytes(body).ok();
+                        recovery.handle_sealed(
+                            from,
+                            Answer { receipts, copies: copies.clone(), durable, pledge },
+                        );
                     }
                     Message::Excerpt { by, writer, at } if by == *incarnation_id => {
                         recovery.handle_excerpt(from, writer, at, body, cx)

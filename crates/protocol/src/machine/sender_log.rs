@@ -433,6 +433,11 @@ impl SenderLog {
         }
     }
 
+    /// Has the receiver say again what it has, and how far its durable checkpoint reaches.
+    pub fn ask_receiver(&mut self, to: Rank, pressure: Pressure, cx: &mut Context<impl World>) {
+        self.change(Destination::Rank(to), |stream| stream.stream_status(pressure, cx));
+    }
+
     pub fn remind(&mut self, cx: &mut Context<impl World>) {
         // A receiver that holds up little of the log is spared a checkpoint until the log is full.
         let notable = self.totals.backlog / (4 * self.streams.len().max(1) as u64);

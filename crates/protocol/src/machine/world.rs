@@ -1,6 +1,6 @@
 //! What a [`Machine`](super::Machine) asks of its driver, and the settings that it runs with.
 
-use super::{Manifest, Stretch, Task};
+use super::{Manifest, Stretch, Tail, Task};
 use crate::lane::Clearance;
 use crate::message::Message;
 use crate::roster::{Proposal, Roster};
@@ -172,6 +172,16 @@ pub trait SenderLogs {
 
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
+
+    /// With [own schedules](crate::durability), before [`RankProcesses::stop`]: keeps these parts of the rank's log for its
+    /// successors on this machine, in place of any that were kept. A driver that keeps none survives fewer crashes.
+    fn keep_log(&mut self, _rank: Rank, _tails: &[Tail]) {}
+
+    /// After [`RankProcesses::start`]: puts what was kept in front of this tail, if it reaches there with the same digest.
+    /// Gives the mark at which the stream then begins.
+    fn prepend_kept(&mut self, _rank: Rank, tail: Tail) -> Mark {
+        tail.base
+    }
 
     /// Whether the rank has to wait before it can print more, and what is left with the job would outlive this machine.
     fn is_output_full(&mut self, _: Rank) -> bool {

@@ -13,6 +13,7 @@ pub use balance::{Balance, Occupancy, Pace, Size};
 pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
 
+use crate::durability::Repairs;
 use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, Rank, Round, Share};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -57,6 +58,9 @@ pub struct Roster {
     pub orders: Arc<Orders>,
     #[serde(default)]
     pub balance: Arc<Balance>,
+    /// Set if ranks checkpoint on their [own schedules](crate::durability), and so no round is ever called.
+    #[serde(default)]
+    pub repairs: Option<Arc<Repairs>>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
     pub doubts: Arc<Vec<Doubt>>,
     /// The machines from or on which no rank can be restarted without a doubt, each with the text of that.
@@ -262,6 +266,10 @@ pub enum Proposal {
     ForbidMoves { rank: Rank, text: String },
     /// Answers [`Roster::abort`]. What the rank or its predecessors had printed has been released, or is with a console.
     HasOutput { incarnation_id: IncarnationId },
+    /// A sender lacks bytes that the rank needs. Restart it where it is, from its stored checkpoint of this number.
+    Jump { incarnation_id: IncarnationId, checkpoint: u64 },
+    /// The restarted rank is [repaired](crate::durability::Heir::is_repaired).
+    Repaired { incarnation_id: IncarnationId },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.
@@ -339,7 +347,19 @@ impl Roster {
             .is_some_and(|placement| placement.incarnation > incarnation_id.incarnation)
     }
 
+    pub fn has_own_schedules(&self) -> bool {
+        self.repairs.is_some()
+    }
+
+    pub fn is_unrepaired(&self, rank: Rank) -> bool {
+        self.repairs.as_ref().is_some_and(|repairs| repairs.is_unrepaired(rank))
+    }
+
     pub fn committed_for(&self, rank: Rank) -> Committed {
+        if self.has_own_schedules() {
+            // Recovery chooses for itself, once it has heard the pledges.
+            return Committed { round: Round::MAX, since: 0 };
+        }
         let oldest = self.placement(rank).and_then(|placement| placement.sets.first());
         Committed { round: self.committed, since: oldest.map_or(0, |set| set.writer) }
     }

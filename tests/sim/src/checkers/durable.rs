@@ -5,9 +5,14 @@
 //!
 //! A provisional checkpoint counts for nothing until its very round is committed. By then it must
 //! outlast as many.
+//!
+//! With own schedules it counts once its certificate is on k replicas too. A tail may then leave out what is merely stored,
+//! and the checker `halting` shows that no rank lacks that in the end.
 
 use super::{Common, Fact, Taken, Verdict, ensure, fatal_losses};
-use regrow_protocol::{Basis, CheckpointId, CopyId, Destination, MachineId, ORIGIN, Rank, Round};
+use regrow_protocol::{
+    Basis, CheckpointId, CopyId, Destination, IncarnationId, MachineId, ORIGIN, Rank, Round,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Reached = BTreeSet<(MachineId, CopyId)>;
@@ -41,8 +46,21 @@ impl Durable {
                 let (_, vaults) = self.checkpoints.get_mut(&id).expect("it was pinned");
                 if vaults.insert((vault, copy))
                     && fatal_losses(vaults.iter().copied()) >= common.k()
-                    && id.basis == Basis::SelfContained
+                    && (id.basis == Basis::SelfContained || common.is_certified(id))
                 {
+                    self.cover(id);
+                }
+            }
+            Fact::Certified { incarnation_id: IncarnationId { rank, incarnation }, number, .. } => {
+                let first = CheckpointId { rank, incarnation, number, basis: Basis::Provisional(0) };
+                let mut revisions =
+                    self.checkpoints.range(first..CheckpointId { basis: Basis::SelfContained, ..first });
+                let stored =
+                    revisions.find(|(_, (_, vaults))| fatal_losses(vaults.iter().copied()) >= common.k());
+                let Some((&id, _)) = stored else {
+                    return Err(format!("{first:?} was certified before it was stored"));
+                };
+                if common.is_certified(id) {
                     self.cover(id);
                 }
             }
@@ -63,6 +81,7 @@ impl Durable {
             Fact::Started { incarnation_id, taken, tails, .. } => {
                 tails
                     .iter()
+                    .filter(|tail| !common.scenario.has_own_schedules || tail.receiver().is_none())
                     .try_for_each(|tail| self.free(incarnation_id.rank, tail.stream, tail.base.position))?;
                 let Some(taken) = taken.filter(|_| common.is_current(incarnation_id)) else { return Ok(()) };
                 for (source, &freed) in

@@ -36,7 +36,7 @@ use regrow_protocol::roster::{End, Roster};
 use regrow_protocol::{
     CheckpointId, CopyId, Destination, Incarnation, IncarnationId, MachineId, ORIGIN, Rank, Time,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -196,6 +196,14 @@ pub enum Fact<'a> {
         vault: MachineId,
         copy: CopyId,
     },
+    /// The replica has acknowledged the certificate of this incarnation's checkpoint.
+    Certified {
+        replica: MachineId,
+        incarnation_id: IncarnationId,
+        number: u64,
+    },
+    /// Its daemon has asked for it to be started again, from its stored checkpoint.
+    Jumped(IncarnationId),
     /// Its daemon has asked for all replica sets to be forgotten but the one of these machines.
     Settled {
         incarnation_id: IncarnationId,
@@ -262,6 +270,8 @@ struct Common {
     incarnations: Vec<Incarnation>,
     version: u64,
     is_beyond_limits: bool,
+    /// The replicas that have the certificate of each incarnation's checkpoints, by number.
+    certificates: BTreeMap<(IncarnationId, u64), BTreeSet<MachineId>>,
     /// The program depends on something unrecorded, so its incarnations need not agree.
     diverges: bool,
     /// Its threads print in any order, so a failure amid their lines may halt it.
@@ -321,6 +331,7 @@ impl Checkers {
             incarnations: vec![0; scenario.workload.ops.len()],
             version: 0,
             is_beyond_limits: false,
+            certificates: BTreeMap::new(),
             diverges: scenario.workload.contains(|&op| op == crate::workload::Op::Diverge),
             races: scenario.workload.contains(|op| matches!(op, crate::workload::Op::Race(_))),
         };
@@ -359,6 +370,9 @@ impl Checkers {
                 for (latest, placement) in self.common.incarnations.iter_mut().zip(roster.ranks.iter()) {
                     *latest = placement.incarnation.max(*latest);
                 }
+            }
+            &Fact::Certified { replica, incarnation_id, number } => {
+                self.common.certificates.entry((incarnation_id, number)).or_default().insert(replica);
             }
             Fact::BeyondLimits => {
                 self.common.is_beyond_limits = true;
@@ -514,6 +528,11 @@ impl Checkers {
 impl Common {
     fn k(&self) -> usize {
         self.scenario.replicas
+    }
+
+    fn is_certified(&self, CheckpointId { rank, incarnation, number, .. }: CheckpointId) -> bool {
+        let replicas = self.certificates.get(&(IncarnationId { rank, incarnation }, number));
+        replicas.is_some_and(|replicas| replicas.len() >= self.k())
     }
 
     fn is_current(&self, incarnation_id: IncarnationId) -> bool {

@@ -66,7 +66,8 @@ impl Redundancy {
                     stored.map(move |&copy| (member, copy))
                 });
                 let least = self.checkpoints.get(&incarnation_id);
-                let vaults = least.map_or(members.len(), |&least| self.fatal_losses_from(least, stored));
+                let vaults =
+                    least.map_or(members.len(), |&least| self.fatal_losses_from(least, stored, common));
                 let loggers = members.iter().filter(has_receipts).count();
                 ensure!(
                     loggers.min(vaults) >= common.k(),
@@ -83,9 +84,10 @@ impl Redundancy {
         &self,
         least: CheckpointId,
         copies: impl Iterator<Item = (MachineId, CopyId)>,
+        common: &Common,
     ) -> usize {
         fatal_losses(copies.filter(|(_, CopyId { checkpoint: id, .. })| {
-            id.rank == least.rank && *id >= least && self.counts(id)
+            id.rank == least.rank && *id >= least && (self.counts(id) || common.is_certified(*id))
         }))
     }
 
@@ -108,7 +110,7 @@ impl Redundancy {
                     let later = ids[ids.partition_point(|id| id.checkpoint < *least)..].iter();
                     later.take_while(|id| id.checkpoint.rank == rank).map(|&id| (*machine, id))
                 });
-                let copies = self.fatal_losses_from(*least, held);
+                let copies = self.fatal_losses_from(*least, held, common);
                 ensure!(copies >= common.k(), "{least:?} is on {copies} machines");
             }
             let Some(loggers) = self.acknowledged.get(&incarnation_id) else {

@@ -1,4 +1,5 @@
 //! Survivors never roll back: a rank is restarted only if it crashed, or its own machine failed or is drained.
+//! With own schedules, a restarted rank may also jump, until it has captured.
 //! One moves by itself only if the job was told to rebalance, only as was planned, and only if its machine is slow, or a failure has made it share one.
 
 use super::{Common, Fact, Verdict, ensure};
@@ -15,10 +16,13 @@ pub struct Survivors {
     emptied: BTreeSet<MachineId>,
     crashed: BTreeSet<IncarnationId>,
     slow: BTreeSet<MachineId>,
+    /// The incarnations that have taken a checkpoint of their own.
+    established: BTreeSet<IncarnationId>,
     /// The moves in the latest roster.
     planned: BTreeMap<Rank, MachineId>,
     pub tally: BTreeMap<&'static str, u64>,
     started: BTreeSet<IncarnationId>,
+    adopting: Option<Rank>,
     /// The latest roster's version and placements.
     version: u64,
     placements: Placements,
@@ -36,12 +40,25 @@ impl Survivors {
     }
 
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        // The checkpoint that a rank starts from is pinned next.
+        let adopting = self.adopting.take();
         match *fact {
             Fact::Failed(machine) => drop(self.failed.insert(machine)),
             Fact::DrainOrdered(machine) => drop(self.ordered.insert(machine)),
             Fact::SlowedDown(machine) => drop(self.slow.insert(machine)),
             Fact::Crashed(incarnation_id) => drop(self.crashed.insert(incarnation_id)),
+            Fact::Pinned { id, .. } if Some(id.rank) != adopting => {
+                self.established.insert(IncarnationId { rank: id.rank, incarnation: id.incarnation });
+            }
+            Fact::Jumped(incarnation_id) => {
+                let is_restarting =
+                    incarnation_id.incarnation > 0 && !self.established.contains(&incarnation_id);
+                ensure!(is_restarting, "{incarnation_id:?} had to jump, though it was no longer recovering");
+                self.crashed.insert(incarnation_id);
+            }
             Fact::Started { incarnation_id, .. } => {
+                self.adopting = Some(incarnation_id.rank);
+
                 ensure!(self.started.insert(incarnation_id), "{incarnation_id:?} was started twice");
             }
             Fact::Stopped(incarnation_id) => {

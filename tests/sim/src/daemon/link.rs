@@ -132,6 +132,18 @@ impl Link {
         }
     }
 
+    /// Puts what an earlier log had in front of a stream, if the two meet. Gives the mark at which that then begins.
+    pub fn prepend(&mut self, to: Destination, earlier: &Stream) -> Mark {
+        let stream = self.streams.get_mut(&to).expect("it has a tail");
+        let missing =
+            stream.start.checked_sub(earlier.start).and_then(|len| earlier.bytes.get(..len as usize));
+        if let Some(missing) = missing.filter(|missing| earlier.base.after(missing) == stream.base) {
+            self.backlog += missing.len();
+            *stream = Stream::new(earlier.base, [missing, &stream.bytes].concat());
+        }
+        stream.base
+    }
+
     pub fn pressure(&self) -> Pressure {
         match self.is_full {
             true => Pressure::Full,

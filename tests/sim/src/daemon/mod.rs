@@ -76,6 +76,8 @@ pub struct DaemonState {
     roster: Arc<Roster>,
     pub processes: BTreeMap<Rank, Process>,
     pub vault: Vault,
+    /// What is kept of the logs of ranks that have crashed here.
+    kept_logs: BTreeMap<Rank, BTreeMap<Destination, link::Stream>>,
     /// What receivers have said that they got, for [`Bug::HideDivergence`] and [`Bug::TrustJoin`] to repeat.
     overheard: Vec<Mark>,
     answering: Answering,
@@ -103,11 +105,14 @@ impl Daemon {
             limits: scenario.limits.clone(),
         };
         let clock = Duration::from_secs(1) + env.rng.up_to(scenario.clock_skew);
+        let scenario_skew = scenario.clock_skew;
         let phase = env.rng.up_to(TICK);
         env.tell(node, phase, Event::Tick);
         let (processes, vault) = (BTreeMap::new(), Vault::default());
+        let mut machine = Machine::new(config);
+        machine.set_calendar(Duration::from_secs(1) + scenario_skew - clock);
         Daemon {
-            machine: Machine::new(config),
+            machine,
             here: DaemonState {
                 id,
                 node,
@@ -115,6 +120,7 @@ impl Daemon {
                 roster: Arc::default(),
                 processes,
                 vault,
+                kept_logs: BTreeMap::new(),
                 overheard: Vec::new(),
                 answering: Answering::default(),
                 parcels: BTreeMap::new(),

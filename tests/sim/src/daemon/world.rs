@@ -1,13 +1,16 @@
 //! The `World` of a simulated machine. Each call is carried out, and shown to the checkers.
 
 use super::DaemonState;
+use super::link::Stream;
 use super::process::{Process, State};
 use super::vault::{Checkpoint, Purpose};
 use crate::checkers::{Fact, Route};
 use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
+use regrow_protocol::durability;
 use regrow_protocol::machine::{
-    ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Stretch, Task, Vaults,
+    ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Stretch, Tail, Task,
+    Vaults,
 };
 use regrow_protocol::message::{Ack, GatherId, Message, Part};
 use regrow_protocol::receipt::Receipt;
@@ -91,6 +94,15 @@ impl Network for DaemonIo<'_> {
                 return self.answer_gather(to, id, body);
             }
             Message::Taken { by, .. } => self.reach(Moment::Notice, by),
+            Message::Durability(durability::Message::Announce { by, .. }) => self.reach(Moment::Notice, by),
+            Message::Durability(durability::Message::Pledged { writer, number, is_certified: true }) => {
+                self.env.observe(Fact::Certified {
+                    replica: self.here.id,
+                    incarnation_id: writer.incarnation_id,
+                    number,
+                });
+                self.reach(Moment::Commit, writer.incarnation_id.rank);
+            }
             Message::InVain(wait) => self.reach(Moment::Verdict, wait.source),
             Message::Read { by, .. } => self.reach(Moment::Read, by.rank),
             _ => {}
@@ -165,6 +177,27 @@ impl SenderLogs for DaemonIo<'_> {
         let process = hosted(self.here, rank);
         process.link.free(stream, end);
         process.call_daemon(self.env);
+    }
+
+    fn keep_log(&mut self, rank: Rank, tails: &[Tail]) {
+        let kept = tails.iter().filter(|tail| tail.receiver().is_some()).map(|tail| {
+            let bytes = hosted(self.here, rank).link.stream(tail.stream).read(tail.base.position..tail.end);
+            (tail.stream, Stream::new(tail.base, bytes.to_vec()))
+        });
+        let kept = kept.collect();
+        self.here.kept_logs.insert(rank, kept);
+    }
+
+    fn prepend_kept(&mut self, rank: Rank, tail: Tail) -> Mark {
+        let Some(kept) = self.here.kept_logs.get(&rank).and_then(|kept| kept.get(&tail.stream)).cloned()
+        else {
+            return tail.base;
+        };
+        let base = hosted(self.here, rank).link.prepend(tail.stream, &kept);
+        if base != tail.base {
+            self.env.count("logs kept through a crash");
+        }
+        base
     }
 
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
@@ -325,6 +358,11 @@ impl Vaults for DaemonIo<'_> {
         let taken = manifest.exit.is_none().then_some(&checkpoint.taken);
         self.env.observe(Fact::Repinned { id, taken });
         self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint))).expect("it was pinned");
+        if self.env.scenario.has_own_schedules
+            && (Basis::Provisional(2)..Basis::SelfContained).contains(&id.basis)
+        {
+            self.env.count("tails stored for slow receivers alone");
+        }
         self.env.count(if is_shortened { "provisional checkpoints" } else { "checkpoints that fell back" });
         self.reach(if is_shortened { Moment::Shorten } else { Moment::FallBack }, id.rank);
     }
@@ -428,6 +466,10 @@ impl Consensus for DaemonIo<'_> {
             Proposal::Commit { .. } => {
                 let rank = *self.here.processes.keys().next().expect("the root hosts a rank");
                 self.reach(Moment::Commit, rank);
+            }
+            Proposal::Jump { incarnation_id, .. } => {
+                self.env.observe(Fact::Jumped(incarnation_id));
+                self.env.count("jumps");
             }
             Proposal::Copies { .. } => self.env.count("shortages of copies reported"),
             Proposal::Movable { incarnation_id, .. } => {

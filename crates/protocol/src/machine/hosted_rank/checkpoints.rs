@@ -3,6 +3,7 @@
 use super::heavy_tails::{WaitForRound, has_new_sets, is_heavy};
 use super::{HostedRank, Stage};
 use crate::machine::checkpoint_replicator::DurableCheckpoint;
+use crate::machine::manifest::taken_from;
 use crate::machine::rounds::Opening;
 use crate::machine::{CONNECTION_FAILED, Context, Limits, Manifest, World};
 use crate::message::{Pressure, Writer};
@@ -54,6 +55,10 @@ impl HostedRank {
         self.incoming.follow_inlets(cx);
         if !self.is_possible(&capture, cx) {
             return self.disown(cx);
+        }
+        if !self.heir.may_capture(|sender| taken_from(&capture.taken, sender).position) {
+            self.schedule.is_capturing = false;
+            return;
         }
         let Capture { taken, unreplayed, deliveries } = capture;
         let receipts = if unreplayed > 0 {
@@ -115,9 +120,14 @@ impl HostedRank {
         }
     }
 
+    pub fn handle_pledged(&mut self, from: MachineId, writer: Writer, number: u64, is_certified: bool) {
+        self.checkpoint_replicator.handle_pledged(from, writer, number, is_certified);
+    }
+
     pub(super) fn forget_covered(&mut self, durable: &DurableCheckpoint, cx: &mut Context<impl World>) {
         // A sender that still needs more will ask again.
         (self.schedule.need, self.wait_for_round) = (Pressure::None, WaitForRound::default());
+        self.heir.handle_durable(self.checkpoint_replicator.count());
         self.receipt_replicator.trim(durable, cx.now);
         self.incoming.cover(durable, cx);
         cx.world.note_durable(self.incarnation_id.rank, durable.receipts());
@@ -179,7 +189,7 @@ impl HostedRank {
         let receipts = self.receipt_replicator.end() - latest.map_or(ORIGIN, |manifest| manifest.receipts);
         match self.stage {
             Stage::Running => {
-                cx.now >= self.schedule.asked + cx.config.checkpoint_every
+                !cx.roster.has_own_schedules() && cx.now >= self.schedule.asked + cx.config.checkpoint_every
                     || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
             }
             Stage::Reported { at, .. } => {
@@ -279,7 +289,7 @@ impl HostedRank {
         }
     }
 
-    fn is_free(&self, cx: &Context<impl World>) -> bool {
+    pub(super) fn is_free(&self, cx: &Context<impl World>) -> bool {
         !self.schedule.is_capturing && self.may_capture(cx)
     }
 
@@ -288,6 +298,7 @@ impl HostedRank {
             && cx.roster.end.is_none()
             && !self.checkpoint_replicator.is_busy()
             && !self.is_kept_from_capturing()
+            && self.is_past_stored()
             && !self.moving.is_held()
     }
 

@@ -70,7 +70,7 @@ impl HostedRank {
     pub fn advance_archive(&mut self, phase: Phase, cx: &mut Context<impl World>) -> bool {
         match (self.cut.progress, self.cut.archive) {
             _ if self.cut.has_missed => return false,
-            (Progress::Unprepared, _) if self.recovering || self.is_withholding() => {}
+            (Progress::Unprepared, _) if self.recovering || self.is_withholding() || self.heir.owes() => {}
             (Progress::Unprepared, _) if self.has_heavy_tails(cx) && has_new_sets(cx.roster) => {}
             (Progress::Unprepared, _) if is_last(cx) && self.is_away(cx) => {
                 (self.cut.progress, self.cut.due_since) = (Progress::Due, cx.now);
@@ -180,6 +180,11 @@ impl HostedRank {
 
     pub(super) fn is_due_for_cut(&self) -> bool {
         matches!(self.cut.progress, Progress::Due | Progress::Isolated)
+    }
+
+    /// The archive that the capture which has just been pinned is for.
+    pub(super) fn cut_of_capture(&self) -> Option<u64> {
+        self.cut.archive.filter(|_| self.cut.progress == Progress::Captured)
     }
 
     pub(super) fn is_kept_from_capturing(&self) -> bool {

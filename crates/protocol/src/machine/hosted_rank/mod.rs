@@ -8,9 +8,11 @@ mod ending;
 mod heavy_tails;
 mod holding;
 mod lanes;
+mod leaning;
 mod moving;
 mod output;
 mod overflowing;
+mod repairing;
 mod round;
 mod withholding;
 
@@ -27,6 +29,7 @@ use super::sender_log::{DivergedAt, SenderLog};
 use super::standstill::{self, Need, STANDSTILL, Standstill};
 use super::wait_for_probe::WaitForProbe;
 use super::{Context, Limits, Peer, RankEvent, RankStatus, Unrepeated, World};
+use crate::durability::Heir;
 use crate::lane::Clearance;
 use crate::message::{Ack, Message};
 use crate::rank::Report;
@@ -38,7 +41,9 @@ use cut::Cut;
 use ending::{Lag, Stage};
 use heavy_tails::WaitForRound;
 use holding::{Held, Needed};
+use leaning::Leaning;
 use moving::Moving;
+use repairing::Repairing;
 use round::Part;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -88,6 +93,10 @@ pub struct HostedRank {
     schedule: Schedule,
     part: Part,
     wait_for_round: WaitForRound,
+    /// These three are for a job with own schedules. The last is `None` unless the rank is unrepaired.
+    leaning: Box<Leaning>,
+    heir: Box<Heir>,
+    repairing: Option<Repairing>,
     cut: Cut,
     moving: Moving,
     deliveries: u64,
@@ -113,7 +122,7 @@ impl HostedRank {
         pool: &mut Pool,
         cx: &mut Context<impl World>,
     ) -> Option<HostedRank> {
-        let Inheritance { checkpoint, durable, base, receipts, legacy, sealed } = inheritance;
+        let Inheritance { checkpoint, durable, base, receipts, legacy, sealed, pledge } = inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
         let adopted = checkpoint.map(|(id, manifest)| {
@@ -131,6 +140,8 @@ impl HostedRank {
         let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
         let (mut stderr, mut receivers) = (Vec::new(), Vec::new());
         let tails = manifest.map_or(&[][..], |manifest| &manifest.tails);
+        let (heir, tails) = repairing::inherit(incarnation_id.rank, number, tails, pledge, cx);
+        let tails = &tails[..];
         let withholding =
             (incarnation_id.incarnation > 0).then(|| Box::new(Withholding::new(replay_log, tails)));
         for (receipt, _) in Receipt::all(replay_log) {
@@ -179,6 +190,12 @@ impl HostedRank {
             schedule: Schedule::new(cx.now),
             part: Part::default(),
             wait_for_round: WaitForRound::default(),
+            leaning: Box::default(),
+            heir: Box::new(heir),
+            repairing: cx
+                .roster
+                .is_unrepaired(incarnation_id.rank)
+                .then_some(Repairing { since: cx.now, asked: None }),
             cut: Cut::default(),
             moving: Moving::default(),
             deliveries,
@@ -306,8 +323,14 @@ impl HostedRank {
                 if is_needed {
                     self.need_checkpoint(stream_status.pressure, cx);
                 }
+                if cx.roster.has_own_schedules() {
+                    self.check_floor(peer, stream_status, cx);
+                }
             }
             (Message::Ack(ack), _) if ack.of == self.incarnation_id => {
+                if let Destination::Rank(receiver) = ack.by {
+                    self.heir.handle_covered(receiver, ack.covered.position);
+                }
                 // The archive's checkpoint of this receiver may need what its later ones contain.
                 let may_free = !self.is_isolated() || ack.by >= Destination::Stdout;
                 let ack = Ack { covered: if may_free { ack.covered } else { Mark::START }, ..*ack };
@@ -495,7 +518,10 @@ impl HostedRank {
         self.log.make_room_for_output(cx);
         self.report_exit(cx);
         let k = cx.config.replicas;
-        if self.unsettled && self.receipt_replicator.is_settled(k) && self.checkpoint_replicator.is_settled(k)
+        if self.unsettled
+            && !self.heir.owes()
+            && self.receipt_replicator.is_settled(k)
+            && self.checkpoint_replicator.is_settled(k)
         {
             self.unsettled = false;
             cx.world.propose(Proposal::Settled { incarnation_id: self.incarnation_id, set: self.set });

@@ -82,7 +82,7 @@ impl HostedRank {
     }
 
     pub fn replays_before_move(&self) -> bool {
-        self.moving.order.is_some() && (self.recovering || self.is_withholding())
+        self.moving.order.is_some() && (self.recovering || self.is_withholding() || self.heir.owes())
     }
 
     /// Ranks that are away go first.

@@ -16,13 +16,13 @@ use std::time::Duration;
 /// How long a rank gets to answer a request for a capture. It gets more if it needed that last time.
 const CAPTURE_PATIENCE: Duration = Duration::from_secs(2);
 /// No rank keeps a round waiting for its capture longer than this.
-const LONGEST_CAPTURE: Duration = Duration::from_secs(5);
+pub const LONGEST_CAPTURE: Duration = Duration::from_secs(5);
 /// How often a receiver whose notice has not come is asked for it.
-const REMINDER: Duration = Duration::from_millis(100);
+pub const REMINDER: Duration = Duration::from_millis(100);
 /// How many are asked each time. If thousands have not answered, most of their notices are on the way.
-const ASKED_AT_ONCE: usize = 256;
+pub const ASKED_AT_ONCE: usize = 256;
 /// How long a rank waits for a notice or a commit, while a sender is stopped for want of its checkpoint.
-const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+pub const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 /// It waits no longer for a commit than its whole tails would take at this many bytes a second, but at least this long.
 const BRISK_RATE: f64 = (256 << 20) as f64;
 const LEAST_PATIENCE: Duration = Duration::from_millis(250);
@@ -161,6 +161,9 @@ impl HostedRank {
         if ended == cx.roster.round {
             return false;
         }
+        if cx.roster.has_own_schedules() {
+            return true;
+        }
         self.part.notices.retain(|_, (round, _)| *round > ended);
         // That may be why the round was given up.
         if std::mem::take(&mut self.part.was_missed) && cx.roster.committed < ended {
@@ -189,6 +192,9 @@ impl HostedRank {
 
     /// Sends a capture that has just been pinned on its way, as part of the round if it is in time.
     pub(super) fn announce(&mut self, cx: &mut Context<impl World>) {
+        if cx.roster.has_own_schedules() {
+            return self.await_batch(cx);
+        }
         let was_for_round = std::mem::take(&mut self.schedule.is_for_round);
         if self.part.stage != Stage::Capturing {
             return if was_for_round { self.go_on_without_round(cx) } else { self.hold_checkpoint() };
@@ -229,9 +235,7 @@ impl HostedRank {
             }
         };
         self.part.was_missed |= !is_announced;
-        let taken = if is_announced { &self.pinned().taken[..] } else { &[] };
-        let mark =
-            taken.binary_search_by_key(&sender, |&(from, _)| from).map_or(Mark::START, |at| taken[at].1);
+        let mark = if is_announced { self.pinned().taken_from(sender) } else { Mark::START };
         self.send_notice(sender, mark, cx);
     }
 
@@ -323,12 +327,12 @@ impl HostedRank {
         );
     }
 
-    fn pinned(&self) -> &Manifest {
+    pub(super) fn pinned(&self) -> &Manifest {
         self.checkpoint_replicator.latest().expect("a checkpoint is pinned").1
     }
 }
 
-fn send(to: Rank, message: &Message, cx: &mut Context<impl World>) {
+pub fn send(to: Rank, message: &Message, cx: &mut Context<impl World>) {
     if let Some(placement) = cx.roster.placement(to) {
         cx.world.send(Peer::Machine(placement.machine), message, &[]);
     }

@@ -1,6 +1,7 @@
 //! Chooses the checkpoint that a restarted rank begins from, and the vaults that it is read from.
 
 use super::{Answer, PASSED_OVER, RETRY, Recovery};
+use crate::durability::may_start_from;
 use crate::machine::{CONNECTION_FAILED, Context, Manifest, Task, World};
 use crate::{CheckpointId, Holder, MachineId, Share, Time, redundancy};
 use std::collections::BTreeSet;
@@ -58,6 +59,7 @@ impl Recovery {
         }
         match self.choose_checkpoint(PASSED_OVER, cx).or_else(|| self.choose_checkpoint(RETRY, cx)) {
             None => {}
+            Some(None) if self.must_jump(cx) => {}
             Some(None) if cx.roster.archives.is_resumed => {
                 (self.is_loading, self.troubled) = (true, None);
                 self.fetching.clear();
@@ -113,6 +115,8 @@ impl Recovery {
             return None;
         }
         let claimed = self.answers.values().flat_map(|answer| &answer.copies).map(|copy| copy.checkpoint);
+        let jump = cx.roster.repairs.as_ref().map(|repairs| repairs.jump_of(self.incarnation_id.rank));
+        let claimed = claimed.filter(|&id| jump.is_none_or(|jump| may_start_from(id, self.pledge(), jump)));
         for id in BTreeSet::from_iter(claimed).into_iter().rev() {
             let usable = self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
             let holders = Vec::from_iter(usable.flat_map(|(&machine, answer)| {
@@ -131,6 +135,16 @@ impl Recovery {
             }
         }
         Some(None)
+    }
+
+    pub(super) fn has_nothing_to_jump_to(&self, cx: &Context<impl World>) -> bool {
+        self.must_jump(cx)
+            && self.checkpoint.is_none()
+            && self.choose_checkpoint(Duration::ZERO, cx) == Some(None)
+    }
+
+    fn must_jump(&self, cx: &Context<impl World>) -> bool {
+        cx.roster.repairs.as_ref().is_some_and(|repairs| repairs.jump_of(self.incarnation_id.rank) > 0)
     }
 
     /// One whole copy or all the shares, if that asks anybody who is not being asked already.
