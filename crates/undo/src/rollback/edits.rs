@@ -5,16 +5,17 @@
 
 use super::past::{File, Past};
 use crate::attributes::Time;
-use crate::identity::{FileId, is_own_disk};
+use crate::identity::{FileId, is_own_disk, status_with_true_times};
 use crate::record::{Access, BLOCK, Key, Record, key_of_access};
 use crate::recording::shares::key_of_share;
 use crate::recording::writers::mark_of_roll_back;
-use crate::recording::{look, refresh};
+use crate::recording::{found, look, refresh};
 use crate::undo_log::read_at;
 use crate::{Error, as_path, directory};
 use rangemap::RangeSet;
 use std::collections::BTreeSet;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 /// The seconds by which the job's last change may follow its last sign of life, also by another machine's calendar.
@@ -93,8 +94,12 @@ impl Past {
     ) -> Result<bool, Error> {
         let examine = || {
             let Some(seen) = look(path)? else { return Ok(None) };
+            // An NFS client may have cached the times.
+            seen.status()?;
             let is_local = is_own_disk(rustix::fs::fstatfs(&seen.file)?.f_type);
-            rustix::io::Result::Ok(seen.status()?.map(|status| (status, is_local)))
+            rustix::io::Result::Ok(
+                found(status_with_true_times(seen.file.as_fd()))?.map(|status| (status, is_local)),
+            )
         };
         let Some((status, is_local)) = examine().map_err(Error::io("look at", as_path(path)))? else {
             return Ok(false);
