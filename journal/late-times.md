@@ -6,7 +6,8 @@ Regrow takes an unchanged time as proof that a file is unchanged: for mappings, 
 It allowed 12 ms for the kernel's clock, and 2 s where times are whole seconds.
 
 IBM's manual, in "Exceptions to Open Group technical standards", says that GPFS without exact times shows `mtime` and `ctime` on other nodes only after a couple of minutes. Exact times are the default, and a site turns them off with `mmchfs -E no` or a mount option.
-This was found by reading. With a mock of such a node, a restarted rank went on with a mapped file, and with a locked one, that had been changed meanwhile.
+This was found by reading. With a mock of such a node, a restarted rank went on with a mapped file that had been changed meanwhile.
+A locked one was expected to show the same, and did not: by the code, the successor happens to read its first bytes before it looks at the time.
 
 ## The options
 

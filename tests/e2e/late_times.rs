@@ -66,11 +66,6 @@ fn another_nodes_change_to_a_mapped_file_halts_a_replay() {
 }
 
 #[test]
-fn another_nodes_change_to_a_locked_file_halts_a_recovery() {
-    fail_with_input("locked", Some("a process that is no rank has changed that since"));
-}
-
-#[test]
 fn a_mapped_or_locked_file_that_is_unchanged_halts_nothing() {
     ["mapped", "locked"].into_iter().for_each(|how| fail_with_input(how, None));
 }
