@@ -76,8 +76,9 @@ No rank lacked a payload, and every state could finish. Twelve deliberate bugs a
 The checkers are the same, with two changes for these runs alone. A tail may leave out what is merely stored, so `halting` is what shows that nobody lacks it.
 And a restarted rank may be restarted once more, until it has captured.
 
-Seeds 0 to 2,500 broke no promise, nor did 1,000 each with `--drains`, `--archives`, `--shares`, `--rebalancing` and `--readings`.
-Of the 2,500, 637 stored a tail for slow receivers alone, and 60 restored part of a crashed rank's log. **Only 3 had a jump,** so the seeds say little about it.
+Seeds 0 to 22,500 broke no promise, nor did 30 with `--real-control --marathon`, or 1,000 each with `--drains`, `--archives`, `--shares`, `--rebalancing` and `--readings`.
+Of the first 2,500, 637 stored a tail for slow receivers alone, and 60 restored part of a crashed rank's log. **Only 29 of all had a jump,** so the seeds say little about it.
+`tests/sim/tests/own_schedules.rs` tells a jump as a story, and also a slow receiver, and a quiet rank beside busy ones.
 
 More losses than are promised (`--massacre --seeds 0..6000`) never gave a wrong answer:
 
@@ -96,6 +97,7 @@ The busiest machine's messages for each payload, with one rank on each machine a
 |--:|--:|--:|--:|--:|--:|
 | 100 | 5.27 | 4.25 | 6.78 | 5.33 | 18 |
 | 1,000 | 5.29 | 4.44 | 6.05 | 5.13 | 18 |
+| 4,000 | 5.48 | | 5.97 | | 19 |
 
 10,000 machines were not run. The notices grow with the size of a rack, since a counter goes up once for each of its machines.
 The restarted rank had replayed after 8.0 to 8.2 s, against 7.2 s with rounds. The cause was not looked for.

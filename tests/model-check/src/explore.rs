@@ -39,11 +39,11 @@ fn tell(why: &str, path: &[impl Debug]) -> String {
     format!("{why}, after {path:?}")
 }
 
-/// Breadth first, so that a counterexample is one of the shortest.
-pub fn search<M: Model>(model: &M, start: M::State) -> Result<Explored, String> {
+/// If it `expects_bug` it goes breadth first, and finds one of the shortest counterexamples. That keeps far more states in memory.
+pub fn search<M: Model>(model: &M, start: M::State, expects_bug: bool) -> Result<Explored, String> {
     let (mut seen, mut ends) = (FxHashSet::from_iter([fingerprint(&start)]), 0);
     let mut queue = std::collections::VecDeque::from([(start, Vec::new())]);
-    while let Some((state, path)) = queue.pop_front() {
+    while let Some((state, path)) = if expects_bug { queue.pop_front() } else { queue.pop_back() } {
         let mut is_end = true;
         for action in model.actions(&state) {
             let Some(next) = model.after(&state, action) else { continue };

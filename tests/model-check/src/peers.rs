@@ -63,10 +63,8 @@ pub enum Action {
 
 impl Carriers {
     pub fn search(&self) -> Result<Explored, String> {
-        explore::search(
-            self,
-            State { dependents: 1, holders: 1, known: [1, 0, 0, 0, 0, 0], ..State::default() },
-        )
+        let start = State { dependents: 1, holders: 1, known: [1, 0, 0, 0, 0, 0], ..State::default() };
+        explore::search(self, start, self.bug.is_some())
     }
 
     fn loggers(&self, rank: u8) -> Set {

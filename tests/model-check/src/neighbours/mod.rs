@@ -45,7 +45,7 @@ impl Shape {
 
     /// Visits every state.
     pub fn search(&self) -> Result<Explored, String> {
-        explore::search(self, World::new(self))
+        explore::search(self, World::new(self), self.bug.is_some())
     }
 
     pub fn walk(&self, walks: u64) -> Result<Explored, String> {
