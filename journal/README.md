@@ -35,6 +35,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
+| [One-sided calls](one-sided-calls.md) | an operation is a logged message, and the wait that serves it ends with a receipt |
 | [Asking gfortran](asking-gfortran.md) | `mpifort` reads the compiler's dumps, to refuse copies and [mend other buffers](bugs/f08-refuses-a-pointer-that-is-counted-from-zero.md) |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
 | [MPI-IO](mpi-io.md) | plain file calls that never fill a hole, through a few aggregators, and past the cache on NFS |
@@ -51,6 +52,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [The cycle counter](cycle-counter.md) | `rdtsc` is rewritten, and not trapped, and shows the job's time |
 | [The order of threads](order-of-threads.md) | notes say who printed, entered a section or took work next, and hold second threads' random numbers |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
+| [Time that replay loses](lost-time.md) | each reading that replay adds in a parallel region is a doubt |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
 | [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
 | [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
@@ -61,6 +63,8 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 |---|---|
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Captures in little memory](little-memory.md) | the daemon moves what staging has no room for to the store, behind the rank |
+| [One budget of memory](memory-budget.md) | each daemon measures what is free, divides the rest by one set of rules, and leaves room for the peaks that it has seen |
+| [Own schedules](own-schedules.md) | durability among neighbours in place of rounds; checked in the model and the simulator, and not yet on in the daemon |
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
@@ -98,6 +102,10 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
 | [Which bytes a resume puts back](the-jobs-own-bytes.md) | records for a few writes, and marks for runs of many |
 | [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |
+| [A resume never merges](a-resume-never-merges.md) | it refuses what its records do not explain; writers note the time that they leave on a file |
+| [Stamps](stamps.md) | every start, archive and end leaves one on the working directory, as an attribute or a hidden file |
+| [Locks in the job directory](locks-in-the-job-directory.md) | the kernel's lock speaks only for its own computer |
+| [A path means what is there now](paths.md) | a replaced library is loaded as it is, and a moved run needs a link |
 | [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
 | [Syncing own disks](syncing-own-disks.md) | one list for each computer, synced before an archive and before a rank's exit counts |
@@ -126,7 +134,9 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [One rule for NFS](nfs-one-rule.md) | nothing rests in a client's cache |
 | [What the fixes after 0.2.0 cost](cost-of-fixes.md) | checkpoints, files and clocks, timed against the release |
 | [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, and fenced at the end |
-| [Appends on NFS](nfs-appends.md) | ranks take turns, and a limit on the size stops a late one |
+| [Appends on NFS](nfs-appends.md) | ranks take turns; a limit on the size once stopped a late one |
+| [A lost machine's unfinished change](unfinished-changes.md) | watched on every file system, until its process has provably stopped |
+| [Files' times that show late](late-times.md) | use the file before trusting them |
 
 ## Scripts, commands and signals
 
@@ -140,6 +150,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |
 | [Orphans](orphans.md) | the daemon is a subreaper, and an orphan of no known rank counts for all |
 | [Monitors in the background](monitors.md) | an archive is made without them, and its resume is a doubt unless they are trusted |
+| [The file that a filter writes](filters-files.md) | the rank waits for its receipts, and the keeper doubts a file that is not written to its old end |
 | [Fatal signals that the program catches](caught-signals.md) | one from outside never reaches a handler that reports crashes |
 | [The user's signals](user-signals.md) | consensus counts them, and each rank raises them at a point that it records |
 
@@ -166,12 +177,14 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Mutation testing](mutation-testing.md) | a quarter of the protocol's mutants passed every test; staged stories about one machine or one engine catch those that matter |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
 | [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
+| [One queue for all tests](quick-ci.md) | how `make test` shares the cores, and where its time goes |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [Random programs of file calls](random-file-programs.md) | a model keeps programs free of races, the kernel says what is right, and a tracer kills at any system call |
 | [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
 | [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
 | [Open bugs with no expected failure](open-bugs.md) | which ones no test can show, and for which there was no time |
+| [Not Regrow's](not-regrows.md) | which wrong answers any MPI allows, or no runtime can prevent; the two claims that broke |
 | [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
 | [Independent tests of the fixes](tests-of-the-fixes.md) | what they found in 0.2.0 and after it, and what nobody else has tried |
 | [The checks after the fixes to 0.2.0](final-checks.md) | the cases, MPICH's suite, 256 machines, and speed with a loss |
@@ -571,7 +584,9 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An edit that nobody had seen went with its disk](bugs/unseen-edit-goes-with-its-disk.md) | no survivor can know of it |
 | [A killed resume lost others' lines of a common log](bugs/killed-resume-loses-lines-of-a-common-log.md) | it cut the log before it wrote them again |
 | [A resume took back the user's `chmod`](bugs/resume-takes-back-the-users-chmod.md) | it set every attribute, whoever had changed it |
-| [A deleted scratch file could show no link on NFS](bugs/scratch-file-shows-no-link-on-nfs.md) | only if it cannot be made again there |
+| [A deleted scratch file could show no link on NFS](bugs/scratch-file-shows-no-link-on-nfs.md) | the rank now keeps the count that it was shown |
+| [A closed file on an own disk had another inode number after a move](bugs/closed-file-changes-its-inode-number.md) | only open files kept their numbers |
+| [A command's clone of a range needed no lease](bugs/clone-of-a-range-needs-no-lease.md) | five lists of the calls that change a file had drifted apart |
 | [An input that was staged again from the rank's own machine was lost](bugs/input-restaged-on-the-ranks-machine.md) | a capture noted NFS's hidden name |
 | [On NFS 4, a checkpoint forgot what a replaced input had held](bugs/input-restaged-from-another-machine-on-nfs-4.md) | the file went stale as it was read anew |
 | [A shell with its script's name could not list carried files](bugs/wrapper-cannot-list-carried-files.md) | shells are known by their names |

@@ -95,15 +95,16 @@ fn read(path: &str) -> String {
     fs::read_to_string(repository().join(path)).unwrap()
 }
 
-/// The comments of the README's known issues must have just these words of one kind.
+/// The comments of the known issues, in the README and on their own page, must have just these words of one kind.
 fn assert_known_issues_name(is_of_the_kind: fn(&str) -> bool, expected: &BTreeSet<&str>) {
     let readme = read("README.md");
     let section = readme.split("\n## ").find(|it| it.starts_with("Known issues\n")).unwrap();
+    let section = section.to_owned() + &read("docs/known-issues.md");
     let comments = section.split("<!--").skip(1).map(|it| it.split_once("-->").unwrap().0);
     let named = BTreeSet::from_iter(comments.flat_map(str::split_whitespace).filter(|it| is_of_the_kind(it)));
     assert!(
         named == *expected,
-        "README.md's known issues lack {:#?}, and should not name {:#?}",
+        "the known issues lack {:#?}, and should not name {:#?}",
         expected - &named,
         &named - expected
     );
