@@ -25,7 +25,7 @@ fn with_openmp_threads_it_survives_losing_two_machines() {
 
 /// Rank 0 writes the files, and spends most of its time on that. Its machine is killed and paused by turns.
 #[test]
-fn it_ends_with_the_files_of_an_undisturbed_run_after_losing_its_writers_machine_twenty_times() {
+fn the_model_ends_with_the_files_of_an_undisturbed_run_after_losing_its_writers_machine_twenty_times() {
     let coast = |length: &str| Program::coast(&format!("--cells 16 --history out {length}"));
     let hours = |stdout: &str| stdout.lines().filter(|line| line.starts_with("hour")).count();
     let await_progress = |job: &mut Job| {
