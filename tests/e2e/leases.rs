@@ -212,6 +212,21 @@ fn a_write_that_lands_after_a_resume_from_an_older_archive_leaves_a_doubt() {
     assert_doubts(job, "log when it was lost");
 }
 
+/// The process is dead, but a new container cannot see that.
+#[test]
+#[should_panic(expected = "has a file in danger")]
+fn known_issue_a_job_that_was_killed_in_a_write_is_resumed_in_another_container_with_no_doubt() {
+    let mut job = Job::run("-n 1 --machines 5 --archive-every 1s", &Program::new("paused.c", "overwrite"));
+    job.wait_for_file("ready").wait_for_archive();
+    succeed(&mut freezer(&mut job, "after").1);
+    job.cut_all_power().tell("stop");
+    let mut resume = Command::new("unshare");
+    resume.args(["--map-current-user", "--pid", "--fork", "--kill-child", "--mount-proc"]);
+    resume.arg(regrow_tests::staged_build().join("bin/regrow")).args(["resume", "job"]);
+    let output = resume.current_dir(job.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 /// For a job whose first launcher is not the test's.
 fn assert_doubts(mut job: Job, words: &str) {
     job.tell("stop").wait_to_see("the end", |it| it.state == "finished");
