@@ -61,13 +61,18 @@ and notices arrive at once. All ranks cut an archive at the same step, so leanin
 | a pair, over two checkpoints; a loss and a crash | 156,711 |
 | the same with a loss, a drain, an archive and a resume | 418,937 |
 | a ring of three, k = 2; three losses, which may halt | 103,727 |
+| **long runs,** 224 s in all: the ring of three over two checkpoints; two losses | 1,812,539 |
+| the chain on two machines, k = 3; two losses and a crash | 2,715,404 |
+| the chain with three in a rack; three losses and a crash | 4,369,449 |
+| the chain, k = 3; three losses and a crash | 5,145,588 |
+| 16,000 random walks of four or eight ranks, with every kind of fault | 2,412,900 steps |
 
 No rank lacked a payload, and every state could finish. Twelve deliberate bugs are caught: nine of the study's ten, and three new ones.
 
 **A wrong guess.** At first the model let a rank that jumps keep the log that it had before the jump. That log ends where replay had got to, short of the new tail.
 `IgnoresRacks` went unnoticed, which showed it.
 
-`tests/model-check/src/peers.rs` checks the gather, with one receipt on five machines: 165,671 states, and four deliberate bugs. It models a design, and drives no code of the protocol.
+`tests/model-check/src/peers.rs` checks the gather, with one receipt on five machines: 165,671 states, and four deliberate bugs. Six machines with k = 4 have 30,820,752. It models a design, and drives no code of the protocol.
 
 ## The simulator
 
@@ -99,7 +104,7 @@ The busiest machine's messages for each payload, with one rank on each machine a
 | 1,000 | 5.29 | 4.44 | 6.05 | 5.13 | 18 |
 | 4,000 | 5.48 | | 5.97 | | 19 |
 
-10,000 machines were not run. The notices grow with the size of a rack, since a counter goes up once for each of its machines.
+A run of 10,000 machines took 10 GiB, and was stopped after nine minutes, before its repair had ended. The notices grow with the size of a rack, since a counter goes up once for each of its machines.
 The restarted rank had replayed after 8.0 to 8.2 s, against 7.2 s with rounds. The cause was not looked for.
 
 ## What remains
