@@ -20,6 +20,8 @@ and the resume appended `1 2 3` again, with code 0. The witness was there, and w
 | **An attribute, or else a file in `.regrow-stamps-UID`** | Chosen. Once that directory is there, later stamps leave the working directory's names alone |
 | Refuse if the working directory is read-only | Models are run from their installation. The directory around the job directory takes the stamp instead, and only if that fails too is there a refusal |
 
+The first version also put that directory beside open outputs. An independent test found that a model could then no longer remove its output directory, so only the first working directory gets one.
+
 Each job has its own name now. From 40 attributes on, further jobs use the hidden directory, since ext4 has one block for them.
 
 A renewal never replaces a stamp that it does not know, and a console that comes after the end renews nothing. Otherwise `regrow attach` on an old copy would erase the evidence.

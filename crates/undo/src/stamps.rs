@@ -4,7 +4,7 @@
 //! ```text
 //! user.regrow.ID              an extended attribute of a directory in which the job works, with the time of a stamp
 //! user.regrow.ID.2            the same from one of the first voters of a leg that has no launcher
-//! .regrow-stamps-UID/ID       a file with the same, where the directory takes no such attribute, or has many
+//! .regrow-stamps-UID/ID       a file with the same, where the job's first directory takes no attribute, or has many
 //! JOB/stamps/TIME             a stamp that this job directory knows
 //! ```
 
@@ -60,12 +60,14 @@ fn read(directory: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<St
     Ok(stamps)
 }
 
-fn write(directory: &Path, name: &str, stamp: Stamp) -> io::Result<()> {
+fn write(directory: &Path, name: &str, stamp: Stamp, may_add_name: bool) -> io::Result<()> {
     let (others, text) = (attributes(directory), stamp.to_string());
     if (others.len() < MOST_ATTRIBUTES || others.iter().any(|it| it == name))
         && fs::setxattr(directory, format!("{ATTRIBUTE}{name}"), text.as_bytes(), XattrFlags::empty()).is_ok()
     {
         return Ok(directory::sync(directory)?);
+    } else if !may_add_name {
+        return Err(ErrorKind::Unsupported.into());
     }
     let (hidden, draft) = (hidden_in(directory), format!("draft-{name}"));
     directory::make(&hidden)?;
@@ -138,7 +140,13 @@ impl Undo {
         let mut put = |path: &PathBuf| {
             let status = || fs::statx(CWD, path, AtFlags::STATX_FORCE_SYNC, Changed::FIELDS);
             let before = status()?;
-            write(path, name, stamp)?;
+            // A program may count the names in its other directories, or remove those.
+            write(
+                path,
+                name,
+                stamp,
+                *path == around_job || self.working_directories().any(|it| it == *path),
+            )?;
             let modified = (before.stx_mtime.tv_sec, before.stx_mtime.tv_nsec);
             if is_quiet && status().is_ok_and(|it| (it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec) != modified) {
                 crate::attributes::set_modified(path, modified);
@@ -180,5 +188,24 @@ impl Undo {
             return Ok(false);
         }
         self.put_stamp(&own, &directories, false).map(|()| true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_directory_in_which_the_job_was_started_gets_a_hidden_one() {
+        let top = tempfile::tempdir().unwrap();
+        let [job, cwd, out] = ["job", "cwd", "out"].map(|name| top.path().canonicalize().unwrap().join(name));
+        for path in [&job, &cwd, &out] {
+            std::fs::create_dir(path).unwrap();
+            for number in 0..MOST_ATTRIBUTES {
+                let _ = fs::setxattr(path, format!("{ATTRIBUTE}x{number}"), b"", XattrFlags::empty());
+            }
+        }
+        Undo::in_job(&job).working_in(&cwd, None).stamp_anew(7, &[cwd.clone(), out.clone()].into()).unwrap();
+        assert_eq!([cwd, out].map(|it| hidden_in(&it).exists()), [true, false]);
     }
 }
