@@ -41,6 +41,9 @@ An accumulation that fetches cannot have both a fixed order and that progress, s
 return to mean that they hold the lock. Only `Win_lock_all` on more than 16 ranks is put off, or 4,096 ranks would open 16 million streams.
 A lock that was put off overtakes waiting writers. Otherwise it could wait behind a writer, who waits for a reader, who waits for this rank in a barrier.
 
+At first `Win_lock_all` asked all ranks at once. An independent test found six ranks deadlocked by that: two readers each held a lock, and waited behind a writer who waited for the other.
+Now it asks one by one in order of rank, which costs a round trip for each. Letting it overtake writers would also have mended that, but readers that poll could then starve the writer that they wait for.
+
 ## What was nearly wrong
 
 - A rank can leave a fence while another is still in it, and its next lock would then see memory without that fence's operations. Refusing to serve during a fence deadlocks,

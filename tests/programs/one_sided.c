@@ -4,6 +4,7 @@
  *             All that is sent, printed and written depends on the order in which targets served.
  *   mixed     the same, amid synchronous sends, wildcards, polls, a collective in the background and long answers.
  *   active    sums of reals between fences and after MPI_Win_start. The answer is the same in every run.
+ *   readers   odd ranks read under MPI_Win_lock_all, while even ones write under exclusive locks on different ranks.
  *   idle      a ring of ordinary messages, beside a window that nobody uses.
  */
 #include "testing.h"
@@ -113,8 +114,21 @@ static uint64_t active_round(long round, uint64_t digest) {
     return mix(mix(mix(digest + theirs, bits_of(fetched)), bits_of(own->sums[0])), bits_of(own->sums[1]));
 }
 
+static void read_or_write(long round) {
+    uint64_t value = 1;
+    int target = along(round % size);
+    rank % 2 ? MPI_Win_lock_all(0, window) : MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, window);
+    for (unsigned turn = 0; turn < 2; turn++) {
+        uint64_t before;
+        MPI_Fetch_and_op(&value, &before, MPI_UINT64_T, target, AT(links), rank % 2 ? MPI_NO_OP : MPI_SUM, window);
+        MPI_Win_flush(target, window);
+        REQUIRE(before % 2 == (rank % 2 ? 0 : turn), "a lock did not exclude");
+    }
+    rank % 2 ? MPI_Win_unlock_all(window) : MPI_Win_unlock(target, window);
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 2, "passive|mixed|active|idle ROUNDS");
+    start(&argc, &argv, 2, "passive|mixed|active|readers|idle ROUNDS");
     int is_mixed = !strcmp(argv[1], "mixed"), is_active = !strcmp(argv[1], "active");
     int is_passive = is_mixed || !strcmp(argv[1], "passive");
     Length length = length_of(argv[2], 1);
@@ -125,6 +139,7 @@ int main(int argc, char **argv) {
     long round = 0;
     while (has_more(&length, round)) {
         if (is_passive) digest = (is_mixed ? mixed_round : passive_round)(round, digest);
+        else if (!strcmp(argv[1], "readers")) read_or_write(round);
         else digest = is_active ? active_round(round, digest) : pass_round(digest);
         report_progress(++round, length.least);
     }

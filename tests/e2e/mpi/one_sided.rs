@@ -55,6 +55,11 @@ fn locks_and_atomics_work_in_a_large_window_with_protection_off() {
 }
 
 #[test]
+fn readers_that_lock_all_ranks_do_not_deadlock_with_writers() {
+    Job::run("-n 12", &rounds("readers", "500")).finish().assert_passed();
+}
+
+#[test]
 fn a_window_that_nobody_uses_holds_no_send() {
     let outcome = Job::run("-n 4 --machines 5", &rounds("idle", "2000")).finish();
     outcome.assert_passed();

@@ -77,16 +77,14 @@ fn collect(win: &Win, targets: &[usize]) -> Result<()> {
     Answer::finish_all(answers)
 }
 
-fn acquire(win: &Win, targets: &[usize], lock: Option<Lock>) -> Result<()> {
-    for &target in targets {
-        with_target(win, target, |target| target.is_locked = lock.is_some());
-        match lock {
-            Some(lock) if target != win.comm.rank => ask(win, target, Order::Lock(lock)),
-            Some(lock) if !service::lock(win, target, lock) => drop(expect(win, target, None)),
-            _ => {}
-        }
+fn acquire(win: &Win, target: usize, lock: Option<Lock>) -> Result<()> {
+    with_target(win, target, |target| target.is_locked = lock.is_some());
+    match lock {
+        Some(lock) if target != win.comm.rank => ask(win, target, Order::Lock(lock)),
+        Some(lock) if !service::lock(win, target, lock) => drop(expect(win, target, None)),
+        _ => {}
     }
-    collect(win, targets)
+    collect(win, &[target])
 }
 
 fn flush(win: &Win, targets: &[usize]) -> Result<()> {
@@ -115,7 +113,7 @@ pub(super) fn begin(
 ) -> Result<Option<Rc<Answer>>> {
     let put_off = win.passive.borrow().all.filter(|_| !win.passive.borrow().targets.contains_key(&target));
     if let Some(lock @ Some(_)) = put_off {
-        acquire(win, &[target], lock)?;
+        acquire(win, target, lock)?;
     }
     if target == win.comm.rank {
         let mut packed = Scratch::zeroed(operand.size());
@@ -163,7 +161,7 @@ pub fn win_lock(kind: i32, rank: i32, assertions: i32, win: Handle<Win>) -> Resu
     let Some(target) = win.target(rank)? else { return Ok(()) };
     ensure!(!win.passive.borrow().covers(target), ERR_RMA_SYNC, "This rank has locked rank {rank} already.");
     win.active.borrow_mut().give_way()?;
-    acquire(&win, &[target], (assertions & MODE_NOCHECK == 0).then_some(lock))
+    acquire(&win, target, (assertions & MODE_NOCHECK == 0).then_some(lock))
 }
 
 pub fn win_lock_all(assertions: i32, win: Handle<Win>) -> Result<()> {
@@ -173,9 +171,10 @@ pub fn win_lock_all(assertions: i32, win: Handle<Win>) -> Result<()> {
     win.active.borrow_mut().give_way()?;
     let is_checked = assertions & MODE_NOCHECK == 0;
     win.passive.borrow_mut().all = Some(is_checked.then_some(Lock::Overdue));
-    let at_once =
-        if win.len() <= MOST_LOCKED_AT_ONCE { 0..win.len() } else { win.comm.rank..win.comm.rank + 1 };
-    acquire(&win, &Vec::from_iter(at_once), is_checked.then_some(Lock::Shared))
+    let is_whole = is_checked && win.len() <= MOST_LOCKED_AT_ONCE;
+    let mut targets = if is_whole { 0..win.len() } else { win.comm.rank..win.comm.rank + 1 };
+    // One by one, in order of rank. Otherwise two ranks could each wait behind a writer who waits for the other.
+    targets.try_for_each(|target| acquire(&win, target, is_checked.then_some(Lock::Shared)))
 }
 
 pub fn win_unlock(rank: i32, win: Handle<Win>) -> Result<()> {
