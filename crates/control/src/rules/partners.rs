@@ -142,6 +142,10 @@ impl<'a> Pool<'a> {
         self.places.crowds(self.k, id(&machine), set.iter().map(id))
     }
 
+    fn is_crowded(&self, set: &[usize]) -> bool {
+        (1..set.len()).any(|i| self.crowds(&set[..i], set[i]))
+    }
+
     fn most_load(&self) -> usize {
         MOST_LOAD * self.width.max(2 * self.k - 1)
     }
@@ -152,17 +156,31 @@ impl<'a> Pool<'a> {
             && set.iter().skip(1).all(|&member| self.machines[member].load <= self.most_load())
             && set.iter().skip(1).all(|&member| self.machines[member].has_room)
             && set.iter().all(|&member| self.rack_mates(set, member) <= self.rack_limit)
-            && (1..set.len()).all(|i| !self.crowds(&set[..i], set[i]))
+            && !self.is_crowded(set)
             && (0..self.k.min(set.len())).filter(is_first_of_rack).count() == self.k.min(self.racks)
     }
 
     fn choose(&mut self, owner: usize, kept: &[usize]) -> Vec<usize> {
         kept.iter().for_each(|&member| self.machines[member].load -= 1);
+        let mut set = self.fill(owner, kept);
+        if self.is_crowded(&set) {
+            // In a short list the members that are kept can leave no room for one more. A group has room.
+            let group = |machine: usize| self.places.group(self.machines[machine].id);
+            let others = (owner + 1..self.machines.len()).chain(0..owner);
+            let dealt = self.fill(owner, &Vec::from_iter(others.filter(|&it| group(it) == group(owner))));
+            if !self.is_crowded(&dealt) {
+                set = dealt;
+            }
+        }
+        set.iter().for_each(|&member| self.machines[member].load += 1);
+        set
+    }
+
+    fn fill(&self, owner: usize, kept: &[usize]) -> Vec<usize> {
         let mut set = vec![owner];
         while set.len() < self.width {
             set.push(self.next_member(&set, kept));
         }
-        set.iter().for_each(|&member| self.machines[member].load += 1);
         set
     }
 

@@ -16,6 +16,8 @@ pub(crate) struct Places {
     of: BTreeMap<MachineId, u32>,
     /// Machines whose places differ by less are near each other.
     reach: u32,
+    /// How many groups the list was dealt into.
+    groups: u32,
 }
 
 impl Places {
@@ -24,7 +26,8 @@ impl Places {
         // Where there is only one group, every set has most machines, and there is nothing to choose.
         let groups = list.len() / width;
         let reach = if groups > 1 { groups.max(CHASSIS) as u32 } else { 0 };
-        Places { of: list.zip(0..).filter_map(|(id, place)| Some((id?, place))).collect(), reach }
+        let of = list.zip(0..).filter_map(|(id, place)| Some((id?, place))).collect();
+        Places { of, reach, groups: groups.max(1) as u32 }
     }
 
     /// A machine that has come back is where it was.
@@ -38,6 +41,11 @@ impl Places {
 
     fn of(&self, machine: MachineId) -> Option<u32> {
         self.of.get(&machine).copied()
+    }
+
+    /// The machine's group, if the list is dealt without regard to racks.
+    pub(super) fn group(&self, machine: MachineId) -> Option<u32> {
+        self.of(machine).map(|place| place % self.groups)
     }
 
     /// The places of those `others` that are near `place`.

@@ -72,3 +72,21 @@ fn sets_that_a_loss_has_crowded_are_spread_again_when_the_machines_return() {
         }
     }
 }
+
+#[test]
+fn a_short_list_survives_any_chassis_after_others_have_failed_and_returned() {
+    for (machines, seed) in (18..24).flat_map(|machines| (0..6).map(move |seed| (machines, seed))) {
+        let (mut job, mut ids) = (unnamed(machines), Vec::from_iter(0..machines));
+        for round in 0..8 {
+            let first = (seed * 131 + round * round * 17 + round * 7 + 7) % (machines - 3);
+            let chassis = [first, first + 1, first + 2, first + 3];
+            job.silence(chassis.map(|place| ids[place as usize])).repair();
+            for place in chassis {
+                // Ids have no order in a real job.
+                ids[place as usize] = 1000 * (round + 1) + (place * 7919 + seed * 31) % 997;
+                job.join(ids[place as usize], machine(place, place)).repair();
+            }
+            assert_eq!(fatal_stretches(&job, machines, 4), [], "of {machines}, with seed {seed}");
+        }
+    }
+}
