@@ -173,13 +173,16 @@ fn the_next_job_clears_a_store_whose_processes_were_all_killed_and_none_that_is_
     // None has changed for a day. One is locked as by a daemon, and one has a name that the user has chosen.
     std::fs::create_dir(users.parent().unwrap()).unwrap();
     [&locked, &users].into_iter().for_each(|to| _ = succeed(Command::new("cp").arg("-a").args([&dead, to])));
+    let empty = dead.with_file_name("empty");
+    std::fs::create_dir(&empty).unwrap();
     let lock = std::fs::File::open(&locked).unwrap();
     lock.lock().unwrap();
-    succeed(Command::new("touch").args(["-d", "yesterday"]).args([&dead, &locked, &users]));
+    succeed(Command::new("touch").args(["-d", "yesterday"]).args([&dead, &locked, &users, &empty]));
 
     let mut next = start("regrow-store-BBBBBBBB");
     next.wait("the dead store to go", |_| (!dead.exists()).then_some(()));
     next.tell("enough");
     let _outcome = next.finish_with(0);
     assert_eq!([count(&locked), count(&users)], [left; 2]);
+    assert!(empty.exists(), "a directory that is no store has been removed");
 }

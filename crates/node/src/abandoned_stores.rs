@@ -27,7 +27,10 @@ pub fn clear_beside(store: &Path, _: &Blocking) {
         let is_quiet = |found: &fs::Metadata| {
             found.modified().is_ok_and(|changed| changed.elapsed().is_ok_and(|age| age > QUIET))
         };
-        let machines = Vec::from_iter(own_directories(&other).filter(|(_, found)| is_quiet(found)));
+        let machines = Vec::from_iter(
+            own_directories(&other)
+                .filter(|(path, found)| is_quiet(found) && regrow_vault::Vault::has_files_in(path)),
+        );
         machines.iter().for_each(|(machine, _)| crate::clear_store_after_daemon(machine));
         if !machines.is_empty() {
             let _ = fs::remove_dir(other);

@@ -74,6 +74,11 @@ impl StoreDir {
         if path.exists() { claim(path).map(|directory| _ = directory.unlock()) } else { Ok(()) }
     }
 
+    pub fn has_files_in(path: &Path) -> bool {
+        let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+        entries.any(|entry| entry.file_name().to_str().is_some_and(is_ours))
+    }
+
     /// Deletes what a vault that was killed has left, if no other can be using the directory. `also` runs first.
     pub fn clear(path: &Path, also: impl FnOnce()) {
         let Some(directory) =

@@ -87,6 +87,11 @@ impl Vault {
         StoreDir::check(dir)
     }
 
+    /// Whether a vault is using `dir`, or has left something there.
+    pub fn has_files_in(dir: &Path) -> bool {
+        StoreDir::has_files_in(dir)
+    }
+
     /// Deletes what a vault that was killed has left in `dir`, and calls `also`, unless another may be using it.
     pub fn clear(dir: &Path, also: impl FnOnce()) {
         StoreDir::clear(dir, also);
