@@ -68,7 +68,7 @@ of which a set takes evenly spaced members. The first voters are n/5 apart, from
 A repair keeps any k members out of one stretch of n/9 machines, or of four, even if that takes a machine with more load. At first it only chose newcomers so. But when 20 machines lost a chassis, the 16 that were left
 had no such choice, and the crowded sets stayed after the four had returned, so a second chassis halted the job. Crowding is now a flaw that every later repair mends.
 An independent test then halted 18 machines at their third chassis. With 18 to 20 the members that a repair keeps can leave no room for a ninth: 17 of 18 series of eight losses got there, and none with 21 to 47 machines.
-Such a set is now drawn from its first group again.
+Such a set is now drawn from its first group again. While machines are missing, a list under 24 can still be too short, so the manual promises that many live ones.
 A machine that returns under its name has its old place, and one with a new name is near none.
 Places choose only among candidates for a vote, and never oust a voter: nearness is not transitive, so a greedy choice might then never settle.
 
