@@ -53,3 +53,17 @@ Most finds of those who read the fixes came from the fixes themselves. The worst
 | The test of a stopped rank allows `--wait-for-machines`, in place of 10 s | It stays, since a rank is restarted only after that time |
 | The test of an outdated job directory no longer edits a file beside it | That demand is an expected failure |
 | The checker `saved` passes over the receipts that bound a log | It stays. They are new, and like forecasts they record no delivery |
+
+## The seven rules, the budget of memory, and one-sided calls
+
+Three independent tests worked on one loaded computer.
+
+| What was tried | What held | What was found |
+|---|---|---|
+| The coastal example under the batch script and a real Slurm, through 8 losses, 4 time limits, 3 power cuts and a preemption, in two runs. Over 100 random power cuts and stops | MPICH's files, and no false refusal | A resume wrote into another run after the link through which the job was started had been repointed. That is refused now. Two needless doubts after a power cut stay open |
+| 23 runs of one-sided calls on 3 to 20 ranks, with some 700 kills, over 40 lost machines, 8 drains and 23 resumes | every check of tickets, locks and order | `MPI_Win_lock_all` deadlocked against exclusive locks, which is mended. One halt under signals has no known cause |
+| 18 runs under limits of memory | no daemon was killed, and no answer was wrong | A store on tmpfs stalled the job at its second loss with no spare, after a warning. That stays open |
+| Chassis of four, and the sweep of dead stores | 40 machines lost three chassis in turn | 18 machines halted at their third, and the sweep removed empty directories that were no stores. Both are mended |
+| The 13 scenarios of `tests/cases/record/check`, with the seed 77301 | all | |
+
+Nobody else has tried the fixes for those last finds, placement by slots, or the simulator's checkers for own schedules.
