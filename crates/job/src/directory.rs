@@ -302,6 +302,7 @@ impl JobDir {
                     name => {
                         [KEY, INPUT, END_MARK, HEARTBEAT, legs::LOCK].contains(&name)
                             || [legs::DRAFT, GUARD].iter().any(|it| name.starts_with(it))
+                            || regrow_undo::Undo::in_job(path).is_unused_at(&entry.path())?
                     }
                 };
                 if !is_harmless {

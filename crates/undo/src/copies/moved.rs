@@ -132,6 +132,13 @@ impl Undo {
         Some(PathBuf::from_iter(top.iter().chain(path.strip_prefix(both).ok()?))).filter(|it| it.is_dir())
     }
 
+    /// Whether `path` is this one's directory, and has only what is put there as a job is made.
+    pub fn is_unused_at(&self, path: &Path) -> std::io::Result<bool> {
+        let is_places =
+            |entry: std::io::Result<std::fs::DirEntry>| entry.is_ok_and(|it| it.file_name() == PLACES);
+        Ok(path == self.directory && regrow_nfs::read_dir(path)?.all(is_places))
+    }
+
     fn places(&self) -> Result<BTreeMap<OsString, Place>, Error> {
         let path = self.directory.join(PLACES);
         Ok(redirects::decode(&path).map_err(Error::io("read", &path))?.unwrap_or_default())
