@@ -59,7 +59,10 @@ fn description() -> Description {
 
 fn job() -> (TempDir, JobDir) {
     let scratch = TempDir::new().unwrap();
-    let job = JobDir::create(&scratch.path().join("job"), description()).unwrap();
+    // A start leaves a stamp on the working directory, which must not outlast the test.
+    let mut description = description();
+    description.programs[0].cwd = scratch.path().into();
+    let job = JobDir::create(&scratch.path().join("job"), description).unwrap();
     (scratch, job)
 }
 
