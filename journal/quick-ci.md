@@ -8,7 +8,7 @@ No test's time was kept.
 
 ## The edit loop
 
-These are single runs on 8 cores that others were using.
+These are single runs on 8 busy cores.
 
 | Change | Result |
 |---|---|
@@ -37,7 +37,7 @@ The test programs are still compiled at first use, but once, and each under its 
 
 ## What was measured
 
-One run, on 32 cores that eight others were building and testing on, with the queue allowed 1.6 times the cores. The load was 100 to 600, so the wall times say little, and spinning inflates the CPU times.
+One run, on 32 cores beside other builds and tests, with the queue allowed 1.6 times the cores. The load was 100 to 600, so the wall times say little, and spinning inflates the CPU times.
 
 | Part | Tests | Core-seconds |
 |---|--:|--:|
