@@ -54,9 +54,14 @@ The tests took 25 minutes, and no fault test failed. The names of the 3,078 Rust
 That is 33,000 core-seconds, or 17 minutes of 32 full cores. So 15 minutes is within reach only if an idle machine needs much less CPU time, which this run cannot show.
 What remains is work and not waiting: `faults::`, `models::`, `recovery::` and `promises::` have over half of the end-to-end tests' CPU time.
 
+On the same 32 cores with nothing beside it, a fresh clone took 21 min 46 s: 4 min 49 s to build, and the rest for 4,473 tests, in 37,000 core-seconds. **The goal of 15 minutes is missed.**
+
 ## What went wrong
 
-The one failure was the queue's own. Clippy and loom built in `target/clippy` and `target/loom`, beside the main build. One of them came first and made `target` without `CACHEDIR.TAG`,
+With all cores allowed, the load average stayed between 100 and 220. A wide job that is starved is recorded as narrow, and so is started beside too many others again. An emulated case took 721 s,
+and a race in one case showed. So the queue now keeps three quarters of the cores busy by default.
+
+The first run's one failure was the queue's own. Clippy and loom built in `target/clippy` and `target/loom`, beside the main build. One of them came first and made `target` without `CACHEDIR.TAG`,
 so the test of links read generated documents. They now build under `build/`.
 
 The guess that a case keeps a quarter of a core busy came from seven of them. The mean of all is 0.7.
