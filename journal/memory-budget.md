@@ -91,3 +91,13 @@ Such a page is never marked as the process's alone, but nor is one that a child 
 - Unexpected messages are counted, but have no bound. One that a wildcard could match must be taken to reach the next, so a bound needs payloads to stay with their senders.
 - A dead rank's log is counted too, but stays until its neighbours' next MPI call. Emptying it sooner could hand one of them zeroes in the middle of a message.
 - Peaks are known only to the machine that has seen them, so a rank that moves must show its own again.
+
+## The main job before and after
+
+`bench/same-cores build losses --seconds 90 --turns 1 --touch-memory`, by turns on a quiet computer with 32 cores. Each run lost one machine, took three checkpoints, and gave Open MPI's answer.
+The later commit has the budget, the rules that closed the wrong answers, and one-sided calls. They were not timed apart, and together they make no difference that these runs can show.
+
+| Commit | Time over Open MPI's |
+|---|---|
+| f203bcb8 | 1.24, 1.26, 1.19 |
+| ed9d5e1a | 1.20, 1.25, 1.21 |
