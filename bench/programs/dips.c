@@ -1,13 +1,11 @@
-/* The time that a tightly coupled job loses at each checkpoint.
+/* A tightly coupled job that times its steps, for bench/checkpoints.
  *
- *     regrow run -n 20 --machines 5 --checkpoint-every 8s -- ./dips noise|model MIB SECONDS
+ *     dips noise|model MIB SECONDS SPREAD
  *
  * Ranks exchange halos in a ring, compute for about 0.15 ms, and change a part of their state. With `noise` that is all of
- * it. Of a `model`, a third is constant grids, a sixth is zero, and half is smooth fields that change. A checkpoint begins
- * with a step of over 15 ms, after at least six seconds without the beginning of another. Its cost is all the time from there
- * to the next that is beyond the pace of the last second before a checkpoint. Rank 0 prints
- *
- *     DIPS step_us=171 pauses_ms=260,151,149 lost_ms=690,410,402
+ * it. Of a `model`, half is smooth fields that change, a sixth is constant grids, and a third is zero, as are the third of the
+ * fields' cells that are land. Ranks' sizes lie evenly within SPREAD times MIB on either side of MIB.
+ * At the end rank 0 prints a line for each batch of steps, with its seconds and those of its longest step.
  *
  * Times come from the processor's counter, which no replay can repeat, so this is for runs without failures.
  */
@@ -19,41 +17,27 @@
 #include <stdlib.h>
 #include <string.h>
 
-enum { HALO = 118, WORK = 100000, BATCH = 100, QUIET = 50, MOST_BATCHES = 100000, STRIDE = 4099 };
+enum { HALO = 118, WORK = 100000, BATCH = 100, MOST_BATCHES = 100000, STRIDE = 4099 };
 
 static uint64_t mix(uint64_t word) { return (word ^ word >> 29) * 0x9e3779b97f4a7c15u + 1; }
-
-/* Each batch of steps has its time, and that of its longest step, in ms. */
-static void report(const double *times, const double *longest, long batches) {
-    double since = INFINITY, usual = 0, *pauses = calloc(batches, 8), *totals = calloc(batches, 8);
-    long count = 0, *starts = calloc(batches + 1, sizeof(long));
-    for (long batch = QUIET; batch < batches; since += times[batch++]) {
-        if (longest[batch] > 15 && since > 6000) starts[count++] = batch, since = 0;
-        if (count) pauses[count - 1] = fmax(pauses[count - 1], longest[batch]), totals[count - 1] += times[batch];
-    }
-    starts[count] = batches;
-    for (long i = 1; i < count; i++)
-        for (long batch = starts[i] - QUIET; batch < starts[i]; batch++) usual += times[batch] / QUIET / (count - 1);
-    printf("DIPS step_us=%.0f", usual * 1000 / BATCH);
-    for (long i = 0; i < count; i++) printf("%s%.0f", i ? "," : " pauses_ms=", pauses[i]);
-    for (long i = 0; i < count; i++) printf("%s%.0f", i ? "," : " lost_ms=", totals[i] - usual * (starts[i + 1] - starts[i]));
-    puts("");
-}
 
 int main(int argc, char **argv) {
     int rank, size;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
-    if (argc != 4) fputs("usage: dips noise|model MIB SECONDS\n", stderr), MPI_Abort(MPI_COMM_WORLD, 2);
-    long words = atol(argv[2]) << 17, batches = MOST_BATCHES, at = 0;
+    if (argc != 5) fputs("usage: dips noise|model MIB SECONDS SPREAD\n", stderr), MPI_Abort(MPI_COMM_WORLD, 2);
+    /* The stride mixes large and small ranks on each machine. */
+    double place = size > 1 ? 2.0 * (rank * 7919L % size) / (size - 1) - 1 : 0;
+    long words = (atol(argv[2]) << 17) * (1 + place * atof(argv[4])), batches = MOST_BATCHES, at = 0;
     int is_model = !strcmp(argv[1], "model");
     long changing = is_model ? words / 2 : words;
     union { double real; uint64_t bits; } volatile *state = malloc(words * 8);
     uint64_t word = rank, out[HALO] = {0}, in[2][HALO];
     for (long i = 0; i < words; i++)
         if (!is_model) state[i].bits = word = mix(word);
-        else state[i].real = i < words / 6 * 5 ? 15 + sin(i % 1500 / 300.0 + rank) * cos(i / 1500 / 200.0) : 0;
+        else if (i < changing ? i % 1500 >= 1000 : i >= words / 3 * 2) state[i].real = 0;
+        else state[i].real = 15 + sin(i % 1500 / 300.0 + rank) * cos(i / 1500 / 200.0);
 
     double *times = calloc(batches, 8), *longest = calloc(batches, 8);
     MPI_Barrier(MPI_COMM_WORLD);
@@ -75,9 +59,8 @@ int main(int argc, char **argv) {
         if (rank == 0 && MPI_Wtime() - began > atol(argv[3])) batches = step / BATCH + 1;
         MPI_Bcast(&batches, 1, MPI_LONG, 0, MPI_COMM_WORLD);
     }
-    double tick_ms = (MPI_Wtime() - began) * 1000 / (last - first);
-    for (long batch = 0; batch < batches; batch++) times[batch] *= tick_ms, longest[batch] *= tick_ms;
-    if (rank == 0) report(times, longest, batches);
+    double tick = (MPI_Wtime() - began) / (last - first);
+    for (long batch = 0; rank == 0 && batch < batches; batch++) printf("%f %f\n", times[batch] * tick, longest[batch] * tick);
     MPI_Finalize();
     return 0;
 }
