@@ -12,7 +12,7 @@ use super::frame::{HEADER, LONGEST_PIECE};
 use super::grant::Socket;
 use super::memory::LaneMemory;
 use crate::Corrupt;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use regrow_cipher::{Key, TAG};
 use ring::hmac;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
@@ -21,7 +21,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 const PREFIX: usize = 8;
-const TAG: usize = 16;
 const LONGEST_FRAME: usize = HEADER + LONGEST_PIECE;
 pub const LONGEST_RECORD: usize = PREFIX + LONGEST_FRAME + TAG;
 /// AES-GCM's margin shrinks with the data under one key.
@@ -38,12 +37,12 @@ pub struct Cipher {
     socket: usize,
     secrets: Secrets,
     /// For each direction, the key that was last used, with its number.
-    keys: [RefCell<(u64, LessSafeKey)>; 2],
+    keys: [RefCell<(u64, Key)>; 2],
 }
 
-fn key(secret: &[u8], number: u64) -> (u64, LessSafeKey) {
+fn key(secret: &[u8], number: u64) -> (u64, Key) {
     let bytes = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &number.to_le_bytes());
-    (number, LessSafeKey::new(UnboundKey::new(&AES_256_GCM, bytes.as_ref()).expect("SHA-256 gives 32 bytes")))
+    (number, Key::new(bytes.as_ref().try_into().expect("SHA-256 gives 32 bytes")))
 }
 
 fn prefix(len: usize) -> [u8; PREFIX] {
@@ -55,14 +54,12 @@ impl Cipher {
         Cipher { socket, secrets, keys: secrets.map(|secret| RefCell::new(key(&secret, 0))) }
     }
 
-    fn with_key<T>(&self, way: usize, position: u64, action: impl FnOnce(&LessSafeKey, Nonce) -> T) -> T {
+    fn with_key<T>(&self, way: usize, position: u64, action: impl FnOnce(&mut Key) -> T) -> T {
         let mut latest = self.keys[way].borrow_mut();
         if latest.0 != position / BYTES_PER_KEY {
             *latest = key(&self.secrets[way], position / BYTES_PER_KEY);
         }
-        let mut nonce = [0; 12];
-        nonce[4..].copy_from_slice(&position.to_le_bytes());
-        action(&latest.1, Nonce::assume_unique_for_key(nonce))
+        action(&mut latest.1)
     }
 
     /// Makes a record of all in `out` from `start`, which begins with room for the prefix.
@@ -71,10 +68,8 @@ impl Cipher {
         room.copy_from_slice(&prefix(frames.len()));
         let size = PREFIX + frames.len() + TAG;
         let position = memory.socket_positions(self.socket)[WRITING].fetch_add(size as u64, Relaxed);
-        let tag = self.with_key(WRITING, position, |key, nonce| {
-            key.seal_in_place_separate_tag(nonce, Aad::empty(), frames)
-        });
-        out.extend_from_slice(tag.expect("a record is far below the cipher's limit").as_ref());
+        let tag = self.with_key(WRITING, position, |key| key.seal_in_place(position, &[], frames));
+        out.extend_from_slice(&tag);
     }
 
     /// Moves the frames of all whole records to the start of `bytes`. After a failure, nothing that follows them opens.
@@ -87,10 +82,12 @@ impl Cipher {
                 return Err(Corrupt);
             }
             let end = at + PREFIX + len + TAG;
-            let Some(record) = bytes.get_mut(clear..end) else { break };
-            self.with_key(READING, first.wrapping_add(at as u64), |key, nonce| {
-                key.open_within(nonce, Aad::empty(), record, at + PREFIX - clear..).map_err(|_| Corrupt)
-            })?;
+            let Some(record) = bytes.get_mut(at + PREFIX..end) else { break };
+            let (frames, tag) = record.split_last_chunk_mut().expect("a record ends with its tag");
+            let nonce = first.wrapping_add(at as u64);
+            self.with_key(READING, nonce, |key| key.open_in_place(nonce, &[], frames, tag))
+                .map_err(|_| Corrupt)?;
+            bytes.copy_within(at + PREFIX..end - TAG, clear);
             (clear, at) = (clear + len, end);
         }
         position.store(first.wrapping_add(at as u64), Relaxed);

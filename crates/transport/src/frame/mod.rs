@@ -12,7 +12,7 @@
 
 use crate::socket::moved;
 use crate::{Error, Frame, Loan};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use regrow_cipher::Key;
 use ring::hmac;
 use std::io::{IoSlice, Read, Write};
 use std::ops::Range;
@@ -39,7 +39,7 @@ pub(crate) enum Protection {
 
 pub(crate) struct Cipher {
     chain: hmac::Key,
-    key: LessSafeKey,
+    key: Key,
     frames: u64,
     bytes: u64,
 }
@@ -47,20 +47,19 @@ pub(crate) struct Cipher {
 impl Cipher {
     fn new(secret: &[u8]) -> Cipher {
         let chain = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        let key = UnboundKey::new(&AES_256_GCM, hmac::sign(&chain, b"frames").as_ref());
-        Cipher { chain, key: LessSafeKey::new(key.expect("SHA-256 gives 32 bytes")), frames: 0, bytes: 0 }
+        let key =
+            Key::new(hmac::sign(&chain, b"frames").as_ref().try_into().expect("SHA-256 gives 32 bytes"));
+        Cipher { chain, key, frames: 0, bytes: 0 }
     }
 
     /// Both ends count the same frames, so they move to the next key without a word.
-    fn next_nonce(&mut self, length: usize) -> Nonce {
+    fn next_nonce(&mut self, length: usize) -> u64 {
         if self.bytes >= BYTES_PER_KEY {
             *self = Cipher::new(hmac::sign(&self.chain, b"next").as_ref());
         }
-        let mut nonce = [0; 12];
-        nonce[4..].copy_from_slice(&self.frames.to_le_bytes());
         self.frames += 1;
         self.bytes += length as u64;
-        Nonce::assume_unique_for_key(nonce)
+        self.frames - 1
     }
 }
 
@@ -89,8 +88,8 @@ impl Protection {
                 let frame = &mut buffer[start..];
                 let nonce = cipher.next_nonce(frame.len());
                 let (header, payload) = frame.split_at_mut(HEADER);
-                let tag = cipher.key.seal_in_place_separate_tag(nonce, Aad::from(&*header), payload);
-                buffer.extend_from_slice(tag.expect("a frame is far below the cipher's limit").as_ref());
+                let tag = cipher.key.seal_in_place(nonce, header, payload);
+                buffer.extend_from_slice(&tag);
             }
         }
     }
@@ -102,7 +101,8 @@ impl Protection {
             Protection::Cipher(cipher) => {
                 let nonce = cipher.next_nonce(covered);
                 let (header, rest) = frame.split_at_mut(HEADER);
-                cipher.key.open_in_place(nonce, Aad::from(&*header), rest).is_ok()
+                let (payload, tag) = rest.split_last_chunk_mut().expect("a frame ends with its trailer");
+                cipher.key.open_in_place(nonce, header, payload, tag).is_ok()
             }
         }
     }
