@@ -55,10 +55,20 @@ impl Synced {
         self.is_in_doubt.load(SeqCst)
     }
 
+    /// Marks its own file as one that is only kept to be written over, if it may be. It keeps no segment from being freed.
+    pub fn into_blank(mut self) -> Option<Synced> {
+        if self.tails.length() > 0 || self.files.iter().skip(1).any(|it| Arc::strong_count(it) == 1) {
+            self.files.truncate(1);
+            (self.entries, self.tails) = Default::default();
+        }
+        let own = Arc::get_mut(self.files.first_mut()?)?;
+        (!*self.is_handed_out.get_mut() && own.name.mark_as_blank().is_ok()).then_some(self)
+    }
+
     /// Every reader within the vault holds a reference, so whoever owns this knows that there is none.
     pub fn into_reusable(self) -> Option<Name> {
         let own = Arc::into_inner(self.files.into_iter().next()?)?;
-        if self.is_handed_out.into_inner() { None } else { own.name.into_blank() }
+        (!self.is_handed_out.into_inner()).then_some(own.name)
     }
 }
 

@@ -3,24 +3,37 @@
 //! A rank's next checkpoint is about as large as its last. Writing over a file saves freeing and
 //! allocating all of its pages and blocks. With one recycled file for each rank, a store needs no more room than
 //! it did while both copies were held.
+//!
+//! Until then the copy can still be fetched, unless it had segments of its own. That is how a bundle reaches back to
+//! the checkpoint before the latest.
 
+use crate::copy::Synced;
 use crate::store_dir::Name;
-use regrow_protocol::Rank;
+use regrow_protocol::{CopyId, Rank};
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
-/// Deleting may wait for the disk, so no name is dropped under the lock.
+/// Deleting may wait for the disk, so no copy is dropped under the lock.
 #[derive(Default)]
-pub struct RecycledFiles(Mutex<HashMap<Rank, Name>>);
+pub struct RecycledFiles(Mutex<HashMap<Rank, (CopyId, Arc<Synced>)>>);
 
 impl RecycledFiles {
-    pub fn keep(&self, rank: Rank, name: Name) {
-        let older = self.0.lock().unwrap().insert(rank, name);
+    pub fn keep(&self, id: CopyId, copy: Synced) {
+        let older = self.0.lock().unwrap().insert(id.checkpoint.rank, (id, Arc::new(copy)));
         drop(older);
     }
 
+    pub fn lend(&self, id: CopyId) -> Option<Arc<Synced>> {
+        let all = self.0.lock().unwrap();
+        all.get(&id.checkpoint.rank)
+            .filter(|it| it.0 == id && !it.1.entries.is_empty())
+            .map(|it| Arc::clone(&it.1))
+    }
+
+    /// One that is being read is left to its reader.
     pub fn take(&self, rank: Rank) -> Option<Name> {
-        self.0.lock().unwrap().remove(&rank)
+        let (_, copy) = self.0.lock().unwrap().remove(&rank)?;
+        Arc::into_inner(copy)?.into_reusable()
     }
 
     /// Says whether there was any to delete.

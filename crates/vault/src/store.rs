@@ -36,7 +36,7 @@ pub struct Store {
     /// Each rank's last copy to prove damaged, and why. Whoever asks for it is told that cause, until another arrives.
     pub damaged: Mutex<HashMap<Rank, (CopyId, String)>>,
     /// Copies that are no longer held, and whose files are still there.
-    pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
+    pub superseded: Mutex<Vec<(CopyId, Arc<Synced>)>>,
     /// A rank's next deposit waits for a file that is being recycled, or it would take room for a third. Ranks share these.
     pub retiring: [Mutex<()>; 32],
     pub scrubber: Waiting,
@@ -86,7 +86,17 @@ impl Store {
         reader: impl FnOnce(Reading) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let copy = self.held.lock().unwrap().get(&id).cloned();
-        self.read_copy(id, copy.ok_or_else(|| self.why_not_held(id))?, reader)
+        self.read_copy(id, copy.or_else(|| self.former(id)).ok_or_else(|| self.why_not_held(id))?, reader)
+    }
+
+    /// A copy that a later checkpoint has superseded, until its file is written over.
+    fn former(&self, id: CopyId) -> Option<Arc<Synced>> {
+        let is_later = |other: &CopyId| {
+            other.checkpoint.rank == id.checkpoint.rank && other.checkpoint.number > id.checkpoint.number
+        };
+        self.held.lock().unwrap().keys().any(is_later).then_some(())?;
+        let waiting = self.superseded.lock().unwrap().iter().find(|it| it.0 == id).map(|it| it.1.clone());
+        waiting.or_else(|| self.store_dir.recycled_files.lend(id))
     }
 
     fn why_not_held(&self, id: CopyId) -> Failure {
@@ -124,7 +134,8 @@ impl Store {
     /// A file that is being read cannot be recycled, and most readers are about to finish.
     pub fn await_readers_of_superseded(&self, rank: Rank) {
         let deadline = Instant::now() + LAST_READ;
-        let is_read = |(of, copy): &(Rank, Arc<Synced>)| *of == rank && Arc::strong_count(copy) > 1;
+        let is_read =
+            |(of, copy): &(CopyId, Arc<Synced>)| of.checkpoint.rank == rank && Arc::strong_count(copy) > 1;
         while Instant::now() < deadline && self.superseded.lock().unwrap().iter().any(is_read) {
             std::thread::sleep(LAST_READ / 200);
         }
@@ -135,13 +146,16 @@ impl Store {
         let _turn = self.retiring[rank as usize % self.retiring.len()].lock().unwrap();
         let take = || {
             let mut superseded = self.superseded.lock().unwrap();
-            superseded.iter().position(|&(of, _)| of == rank).map(|index| superseded.swap_remove(index).1)
+            superseded
+                .iter()
+                .position(|it| it.0.checkpoint.rank == rank)
+                .map(|index| superseded.swap_remove(index))
         };
-        while let Some(copy) = take() {
+        while let Some((id, copy)) = take() {
             let ranks: HashSet<Rank> =
                 self.held.lock().unwrap().keys().map(|id| id.checkpoint.rank).collect();
-            if let Some(name) = Arc::into_inner(copy).and_then(Synced::into_reusable) {
-                self.store_dir.recycled_files.keep(rank, name);
+            if let Some(copy) = Arc::into_inner(copy).and_then(Synced::into_blank) {
+                self.store_dir.recycled_files.keep(id, copy);
             }
             self.store_dir.recycled_files.delete(|rank| !ranks.contains(&rank));
         }

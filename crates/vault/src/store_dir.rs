@@ -259,8 +259,8 @@ impl Name {
     }
 
     /// Marks the file as one that is only kept to be written over.
-    pub fn into_blank(mut self) -> Option<Name> {
-        self.change_to(self.0.with_extension(BLANK)).is_ok().then_some(self)
+    pub fn mark_as_blank(&mut self) -> io::Result<()> {
+        self.change_to(self.0.with_extension(BLANK))
     }
 
     fn change_to(&mut self, path: PathBuf) -> io::Result<()> {

@@ -261,13 +261,13 @@ impl Vault {
     }
 
     /// Gives up this vault's copy, if it has one. Those who are reading it finish first, and a
-    /// deposit that is under way still arrives.
+    /// deposit that is under way still arrives. While a later checkpoint is held, it can be fetched until the next begins.
     pub fn remove(&self, id: impl Into<CopyId>) {
         let id = id.into();
         let rank = id.checkpoint.rank;
         let copy = self.0.store.held.lock().unwrap().remove(&id);
         if let Some(copy) = copy {
-            self.0.store.superseded.lock().unwrap().push((rank, copy));
+            self.0.store.superseded.lock().unwrap().push((id, copy));
             let inner = Arc::clone(&self.0);
             // With no thread, this would run on the caller's. The rank's next deposit does it instead.
             self.0.deleters.submit(None, move |thread| {

@@ -34,6 +34,22 @@ fn a_superseded_copy_is_written_over_by_a_larger_or_smaller_one() {
 }
 
 #[test]
+fn a_superseded_copy_can_be_fetched_until_the_next_takes_its_room() {
+    let (machine, other) = (Machine::new(), Machine::new());
+    let store = |number| {
+        other.vault.deposit(id(3, number), blob(MIB + number as usize), machine.place);
+        assert_eq!(machine.arrival(), id(3, number));
+    };
+    (1..=2).for_each(store);
+    machine.vault.remove(id(3, 1));
+    eventually(|| recycled(&machine).is_some());
+    other.assert_fetches(id(3, 1), machine.place, &blob(MIB + 1));
+    store(3);
+    assert!(other.fetch(id(3, 1), machine.place).unwrap_err().contains("does not hold"));
+    assert_eq!(machine.files().len(), 2);
+}
+
+#[test]
 fn a_file_that_was_fetched_is_never_written_over() {
     for machine in both_kinds() {
         let store = |number| {
