@@ -19,6 +19,18 @@ fn the_interval_follows_the_first_checkpoint_and_is_explained() {
 }
 
 #[test]
+fn a_small_job_takes_checkpoints_within_seconds_and_as_often_as_a_stated_rate_of_losses_needs() {
+    let options = "-n 5 --machines 5 --expect-loss-every 1s";
+    let mut job = Job::run(options, &Program::new("orphans.c", "10+"));
+    job.wait_for_checkpoints(1);
+    let status: serde_json::Value = serde_json::from_str(&job.regrow("status job --json")).unwrap();
+    let interval = &status["machines"][0]["tuning"]["interval"];
+    assert!(interval["ms"].as_u64().is_some_and(|ms| ms < 30_000), "{status}");
+    assert!(interval["between_losses_ms"].as_u64().is_some_and(|ms| ms < 120_000), "{status}");
+    job.stop();
+}
+
+#[test]
 fn options_that_are_given_are_left_alone() {
     let options = "-n 5 --machines 5 --checkpoint-every 1s --log-memory 16MiB";
     let mut job = Job::run(options, &Program::new("orphans.c", "10+"));

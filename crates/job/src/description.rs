@@ -55,6 +55,9 @@ pub struct Description {
 
     /// `None` if the daemons are to choose. See [`crate::tuning`].
     pub checkpoint_every: Option<Duration>,
+    /// What the user has said of the time between losses, for that choice.
+    #[serde(default)]
+    pub expect_loss_every: Option<Duration>,
     pub archive_every: Option<Duration>,
     pub keep_archives: u32,
     /// How long the job must have been calm before ranks and copies move by themselves. `None` for never.
@@ -179,6 +182,7 @@ impl Description {
             ("k", (1..=self.hosts.len().div_ceil(2)).contains(&(self.k as usize))),
             ("store", self.store.is_absolute()),
             ("checkpoint_every", self.checkpoint_every.is_none_or(is_time)),
+            ("expect_loss_every", self.expect_loss_every.is_none_or(is_time)),
             ("archive_every", self.archive_every.is_none_or(is_time)),
             ("rebalance_after", self.rebalance_after.is_none_or(is_time)),
             ("keep_archives", self.keep_archives >= regrow_control::LEAST_ARCHIVES_KEPT),

@@ -4,11 +4,14 @@
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// For as long as checkpoints cost next to nothing.
+/// Until a daemon has seen how large its ranks are.
 pub const FIRST_INTERVAL: Duration = Duration::from_secs(30);
+/// A silent machine stalls the job for about this long before anything is replayed.
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
 /// A loss stalls the job for up to one interval.
 pub const LONGEST_INTERVAL: Duration = Duration::from_secs(300);
+/// A machine's progress is read ten times a second, so a smaller cost is too roughly measured to act on.
+const LEAST_COST: Duration = Duration::from_millis(50);
 /// Once checkpoints take less than one part in this many of the time, a longer stall buys nothing worth having.
 const NEGLIGIBLE: u32 = 200;
 /// The time that a replay takes, as a part of the time that the same steps first took.
@@ -16,10 +19,12 @@ const REPLAY: f64 = 0.7;
 /// A new job counts as watched for this long, with half a loss seen. Of those that were tried, this is never far from the best
 /// interval, whether a machine is lost every minute or every six hours. See journal/choosing-the-interval.md.
 const PRIOR_WATCH: Duration = Duration::from_secs(120);
-/// The bytes of a rank's memory for which a checkpoint costs a second, at best.
-const CHECKPOINT_RATE: f64 = (256 << 20) as f64;
+/// A rate that the user states counts as this many losses seen, so one that is far too low is soon corrected.
+const STATED_LOSSES: f64 = 2.0;
+/// The bytes of a rank's memory for which a checkpoint costs a second, with no core to spare.
+const CHECKPOINT_RATE: f64 = (512 << 20) as f64;
 /// The bytes of budget whose first use costs a second. A log asks for a checkpoint when it has touched half.
-const FIRST_TOUCH_RATE: f64 = (4u64 << 30) as f64;
+const FIRST_TOUCH_RATE: f64 = (8u64 << 30) as f64;
 
 /// However little room the store has.
 pub const SMALLEST_LOG_BUDGET: u64 = 1 << 20;
@@ -58,17 +63,34 @@ pub enum IntervalReason {
     Longest,
 }
 
+/// Of a checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// The time that the ranks lose to it.
+    pub cost: Duration,
+    /// From its capture until it is durable.
+    pub length: Duration,
+}
+
+impl Sample {
+    /// What a checkpoint of ranks of this size is taken to be, until one has been timed.
+    pub fn estimated(state: u64) -> Sample {
+        let cost = Duration::from_secs_f64(state as f64 / CHECKPOINT_RATE);
+        Sample { cost, length: cost }
+    }
+}
+
 impl Interval {
     /// Checkpoints take `cost / T` of the time. A loss replays half an interval, and the time D that a checkpoint takes
     /// to become durable, so losses take `REPLAY (T / 2 + D) / M`. Whatever D is, the sum is least at
     /// `T = sqrt(2 cost M / REPLAY)`, which is Young's formula.
-    pub fn choose(cost: Duration, between_losses: Duration, losses: u32) -> Interval {
-        let best = (2.0 * cost.as_secs_f64() * between_losses.as_secs_f64() / REPLAY).sqrt();
-        // A cost of milliseconds is too roughly measured to act on, while losses are only supposed.
-        let shortest =
-            if losses == 0 { FIRST_INTERVAL } else { SHORTEST_INTERVAL.max(FIRST_INTERVAL / losses) };
+    /// It is longer than D, since a cost can be measured only against steps without a checkpoint.
+    pub fn choose(Sample { cost, length }: Sample, between_losses: Duration) -> Interval {
+        let trusted = cost.max(LEAST_COST);
+        let best = (2.0 * trusted.as_secs_f64() * between_losses.as_secs_f64() / REPLAY).sqrt();
+        let shortest = SHORTEST_INTERVAL.max(length * 3 / 2);
         let bounds = [
-            (cost.saturating_mul(NEGLIGIBLE).max(FIRST_INTERVAL), IntervalReason::Cheap),
+            (trusted.saturating_mul(NEGLIGIBLE).max(shortest), IntervalReason::Cheap),
             (Duration::from_secs_f64(best).max(shortest), IntervalReason::Balanced),
             (LONGEST_INTERVAL, IntervalReason::Longest),
         ];
@@ -79,15 +101,11 @@ impl Interval {
     }
 }
 
-/// What a checkpoint of ranks of this size is taken to cost, until one has been timed.
-pub fn estimated_cost(state: u64) -> Duration {
-    Duration::from_secs_f64(state as f64 / CHECKPOINT_RATE)
-}
-
 /// The expected time between losses, after `losses` were seen in the time `watched`. Clusters differ by orders of
-/// magnitude, so next to nothing is assumed: the half is Jeffreys' prior for a rate.
-pub fn time_between_losses(losses: u32, watched: Duration) -> Duration {
-    (PRIOR_WATCH + watched).div_f64(f64::from(losses) + 0.5)
+/// magnitude, so unless the user has `stated` one, next to nothing is assumed: the half is Jeffreys' prior for a rate.
+pub fn time_between_losses(stated: Option<Duration>, losses: u32, watched: Duration) -> Duration {
+    let (watch, seen) = stated.map_or((PRIOR_WATCH, 0.5), |it| (it.mul_f64(STATED_LOSSES), STATED_LOSSES));
+    (watch + watched).div_f64(f64::from(losses) + seen)
 }
 
 /// How large a log is worth making, once checkpoints will have cost `spent`. Its new memory then costs no more than
@@ -136,32 +154,56 @@ mod tests {
     const GIB: u64 = 1 << 30;
 
     fn chosen(cost_ms: u64, between_losses: Duration) -> (u64, IntervalReason) {
-        let interval = Interval::choose(Duration::from_millis(cost_ms), between_losses, 10);
+        let interval = Interval::choose(
+            Sample { cost: Duration::from_millis(cost_ms), length: Duration::ZERO },
+            between_losses,
+        );
         (interval.ms / 1000, interval.reason)
     }
 
     #[test]
     fn the_interval_balances_checkpoints_against_losses_within_its_bounds() {
-        assert_eq!(Interval::choose(estimated_cost(1 << 20), HOUR / 3, 0).ms, 30_000);
         assert_eq!(chosen(1200, HOUR), (111, IntervalReason::Balanced));
         assert_eq!(chosen(1200, HOUR / 60), (14, IntervalReason::Balanced));
-        assert_eq!(chosen(1200, 600 * HOUR), (240, IntervalReason::Cheap));
-        assert_eq!(chosen(10, 600 * HOUR), (30, IntervalReason::Cheap));
+        assert_eq!(chosen(300, 600 * HOUR), (60, IntervalReason::Cheap));
+        assert_eq!(chosen(0, 600 * HOUR), (10, IntervalReason::Cheap));
+        assert_eq!(chosen(0, HOUR / 3600), (5, IntervalReason::Balanced));
         assert_eq!(chosen(60_000, 6 * HOUR), (300, IntervalReason::Longest));
+    }
+
+    #[test]
+    fn checkpoints_that_cost_little_but_take_long_do_not_follow_each_other() {
+        let slow = Sample { cost: Duration::ZERO, length: Duration::from_secs(20) };
+        assert_eq!(Interval::choose(slow, HOUR / 60).ms, 30_000);
+    }
+
+    #[test]
+    fn a_new_job_of_small_ranks_does_not_wait_long_for_a_checkpoint() {
+        let first = |mib: u64| {
+            Interval::choose(Sample::estimated(mib << 20), time_between_losses(None, 0, Duration::ZERO)).ms
+                / 1000
+        };
+        assert_eq!([1, 32, 256, 1024].map(first), [5, 6, 18, 37]);
     }
 
     #[test]
     fn the_expected_time_between_losses_follows_a_few_that_are_seen() {
         for gap in [HOUR / 6, 6 * HOUR] {
-            assert!((gap * 3 / 4..gap * 5 / 4).contains(&time_between_losses(3, 3 * gap)));
+            assert!((gap * 3 / 4..gap * 5 / 4).contains(&time_between_losses(None, 3, 3 * gap)));
         }
-        assert!(time_between_losses(0, 24 * HOUR) > 48 * HOUR);
+        assert!(time_between_losses(None, 0, 24 * HOUR) > 48 * HOUR);
+    }
+
+    #[test]
+    fn a_stated_rate_holds_from_the_start_and_gives_way_to_the_losses_that_are_seen() {
+        assert_eq!(time_between_losses(Some(6 * HOUR), 0, Duration::ZERO), 6 * HOUR);
+        assert_eq!(time_between_losses(Some(6 * HOUR), 10, 12 * HOUR), 2 * HOUR);
     }
 
     #[test]
     fn the_log_of_a_large_rank_may_grow_before_its_first_checkpoint() {
         assert_eq!(
-            [GIB / 100, GIB / 4, 2 * GIB].map(|state| worthwhile_log(estimated_cost(state)) / GIB),
+            [GIB / 100, GIB / 4, 2 * GIB].map(|state| worthwhile_log(Sample::estimated(state).cost) / GIB),
             [1, 4, 16]
         );
     }

@@ -37,6 +37,7 @@ fn description() -> Description {
         archive_every: None,
         keep_archives: 2,
         rebalance_after: None,
+        expect_loss_every: None,
         on_event: None,
         rehearses: false,
         resumed: None,

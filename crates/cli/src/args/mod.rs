@@ -248,6 +248,9 @@ pub struct ResumeOptions {
     /// The longest time between a rank's checkpoints [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub checkpoint_every: Option<Duration>,
+    /// How often the job usually loses a machine [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub expect_loss_every: Option<Duration>,
     /// How long to wait for silent machines that hold the only copies [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub wait_for_machines: Option<Duration>,
@@ -285,6 +288,10 @@ pub struct JobOptions {
     /// [default: chosen from what checkpoints cost and how often machines fail, up to 5m]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub checkpoint_every: Option<Duration>,
+    /// How often a job of this size usually loses a machine, so that checkpoints are no more frequent than that needs
+    /// [default: learned while the job runs, from a cautious start]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub expect_loss_every: Option<Duration>,
     // With archives, a halt or the loss of every machine costs only the work since the last one (that gain was not
     // measured). Off, since each copies every rank's memory to the job directory, and the first overwrite of 1 MiB of a
     // file after one takes 3.8 to 7.6 ms in place of 0.2. A benchmark with one every 4 s showed no cost beyond its

@@ -122,6 +122,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         has_launcher: false,
         has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
+        expect_loss_every: options.expect_loss_every,
         archive_every: options.archive_every,
         keep_archives: options.keep_archives,
         rebalance_after: options.rebalance_after,

@@ -15,7 +15,7 @@ pub fn interval(interval: Interval) -> String {
     let why = match interval.reason {
         IntervalReason::Unmeasured => "until one has been timed".to_owned(),
         IntervalReason::Balanced => {
-            format!("one costs {cost}, and a loss is expected every {}", duration(interval.between_losses_ms))
+            format!("one costs {cost}, and fewer would lengthen the replay after a loss")
         }
         IntervalReason::Cheap => format!("one costs {cost}, so fewer would gain under 0.5%"),
         IntervalReason::Longest => format!("one costs {cost}, but a loss is not to stall the job for longer"),

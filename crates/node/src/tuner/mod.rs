@@ -1,8 +1,8 @@
 //! Keeps a machine within [its budget of memory](regrow_job::room), and chooses the interval between checkpoints and the
 //! sender logs' budgets, where the user has given none.
 //!
-//! Each machine chooses for itself, by the rules of [`regrow_job::tuning`]. They need not agree: the first
-//! whose interval has passed calls the round for all.
+//! Each machine chooses for itself, by the rules of [`regrow_job::tuning`]. They need not agree: among
+//! machines that talk, the shortest interval holds.
 
 mod budgets;
 mod captures;
@@ -14,22 +14,23 @@ mod shortages;
 pub use memory::available_memory;
 
 use crate::blocking::Pending;
-use crate::cores::on_this_computer;
+use crate::cores::{Cores, on_this_computer};
 use crate::daemon_state::DaemonState;
 use crate::kept_reads::KeptReads;
 use crate::rank_process::RankProcess;
 use crate::staging::private_bytes;
 use budgets::Budgets;
-use cost::{CostMeter, Progress};
+use cost::{CostMeter, Costs, Progress};
 use memory::Store;
 use peaks::Peaks;
 use regrow_control::{JobState, View, What};
 use regrow_job::Cause;
 use regrow_job::room::{ForVault, Room};
-use regrow_job::tuning::{Interval, IntervalReason, estimated_cost, time_between_losses, worthwhile_log};
+use regrow_job::tuning::{Interval, IntervalReason, Sample, time_between_losses, worthwhile_log};
 use regrow_protocol::Time;
 use regrow_protocol::machine::Machine;
 use regrow_vault::Allowance;
+use rustix::time::{ClockId, clock_gettime};
 use shortages::Shortages;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,8 +46,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Tuner {
     meter: CostMeter,
-    /// Of a checkpoint. Each sample weighs as much as all before it.
-    cost: Option<Duration>,
+    costs: Costs,
     /// What all checkpoints have cost.
     spent: Duration,
     losses: u32,
@@ -70,7 +70,7 @@ impl Tuner {
     pub fn new(now: Time) -> Tuner {
         Tuner {
             meter: CostMeter::default(),
-            cost: None,
+            costs: Costs::default(),
             spent: Duration::ZERO,
             losses: 0,
             last_restart_ms: 0,
@@ -106,8 +106,8 @@ impl Tuner {
             return self.tick_spare(state, now);
         }
         self.kept_reads.tick(machine, state, now);
-        if let Some(cost) = self.measure(state, view, now) {
-            self.learn(cost, state);
+        if let Some(sample) = self.measure(state, view, now) {
+            self.learn(sample, state);
         }
         if let Some(outcome) = self.look_at_store.as_ref().and_then(Pending::poll) {
             self.look_at_store = None;
@@ -143,18 +143,25 @@ impl Tuner {
         captures::choose(room, &sizes, machine, state, &mut self.shortages);
         self.shortages.check(room, view, state, now);
         allow_vault(room.for_vault(own_part(available, state)), room.generation(), state);
-        let cost = self.cost.unwrap_or(estimated_cost(room.state));
+        let usual = self.costs.usual().unwrap_or(Sample::estimated(room.state));
         if chooses_interval {
             // The job's age, since a daemon that has just joined would otherwise call rounds as if the job were new.
             let watched = state.job.description().created.elapsed().unwrap_or_default();
-            let between_losses = time_between_losses(self.losses, watched);
-            let mut interval = Interval::choose(cost, between_losses, self.losses);
-            interval.reason = self.cost.map_or(IntervalReason::Unmeasured, |_| interval.reason);
+            let between_losses =
+                time_between_losses(state.job.description().expect_loss_every, self.losses, watched);
+            let mut interval = Interval::choose(usual, between_losses);
+            interval.reason = self.costs.usual().map_or(IntervalReason::Unmeasured, |_| interval.reason);
             machine.set_interval(Duration::from_millis(interval.ms));
             state.tuning.interval = Some(interval);
         }
         if chooses_logs {
-            self.budgets.choose(room, worthwhile_log(self.spent + cost), machine.limits_mut(), state, now);
+            self.budgets.choose(
+                room,
+                worthwhile_log(self.spent + usual.cost),
+                machine.limits_mut(),
+                state,
+                now,
+            );
         } else if let Some(log) = room.given_log {
             machine.limits_mut().receipts_per_checkpoint = room.receipts_per_checkpoint(log);
         }
@@ -189,21 +196,27 @@ impl Tuner {
         }
     }
 
-    fn measure(&mut self, state: &DaemonState, view: &View, now: Time) -> Option<Duration> {
+    fn measure(&mut self, state: &DaemonState, view: &View, now: Time) -> Option<Sample> {
         // What the ranks lose to a failure is not the checkpoint's doing.
         if view.state != JobState::Running || !view.suspects.is_empty() {
             self.meter = CostMeter::default();
             return None;
         }
         let paused = Duration::from_micros(state.totals.waits.of(Cause::Checkpoints));
-        let paused = paused / state.rank_processes.len() as u32;
+        let displaced = match state.cores {
+            Cores::ToSpare => Duration::ZERO,
+            _ => clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        };
+        let [paused, displaced] = [paused, displaced].map(|total| total / state.rank_processes.len() as u32);
         let is_storing = state.rank_processes.values().any(|it| it.pinned.is_some());
-        self.meter.read(Progress { at: now, deliveries: state.totals.deliveries, paused }, is_storing)
+        self.meter
+            .read(Progress { at: now, deliveries: state.totals.deliveries, paused, displaced }, is_storing)
     }
 
-    fn learn(&mut self, cost: Duration, state: &mut DaemonState) {
-        self.cost = Some(self.cost.map_or(cost, |earlier| (earlier + cost) / 2));
-        self.spent += cost;
+    fn learn(&mut self, sample: Sample, state: &mut DaemonState) {
+        tracing::debug!("a checkpoint has been timed: {sample:?}");
+        self.costs.add(sample);
+        self.spent += sample.cost;
         state.rank_processes.values_mut().for_each(|it| it.log.budget.end_cycle());
     }
 }

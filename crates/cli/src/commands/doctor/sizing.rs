@@ -10,7 +10,7 @@ use regrow_control::deal_ranks;
 use regrow_job::Description;
 use regrow_job::room::{BASIC_LOG_BUDGET, LEAST_STAGING, Room};
 use regrow_job::tuning::{
-    Interval, LARGEST_LOG_BUDGET, LONGEST_INTERVAL, estimated_cost, time_between_losses, worthwhile_log,
+    Interval, LARGEST_LOG_BUDGET, LONGEST_INTERVAL, Sample, time_between_losses, worthwhile_log,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -82,13 +82,14 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
         let text = format!(
             "Regrow will choose --log-memory: {} for a rank at first. There is room for {} each, which a machine's \
              ranks share by their traffic",
-            ByteSize(least_log.min(worthwhile_log(estimated_cost(state.bytes)))),
+            ByteSize(least_log.min(worthwhile_log(Sample::estimated(state.bytes).cost))),
             ByteSize(least_log)
         );
         findings.note(Topic::Memory, text);
     }
     if job.protection && job.checkpoint_every.is_none() {
-        let first = Interval::choose(estimated_cost(state.bytes), time_between_losses(0, Duration::ZERO), 0);
+        let between_losses = time_between_losses(job.expect_loss_every, 0, Duration::ZERO);
+        let first = Interval::choose(Sample::estimated(state.bytes), between_losses);
         let text = format!(
             "Regrow will choose --checkpoint-every: {} at first, and then up to {}, from what a checkpoint costs and \
              the losses that it sees",

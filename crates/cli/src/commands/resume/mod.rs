@@ -300,6 +300,7 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
         on_event: options.on_event.as_deref().map_or(Ok(old.on_event.clone()), describe::event_hook)?,
         rehearses: false,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
+        expect_loss_every: options.expect_loss_every.or(old.expect_loss_every),
         wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
         home: describe::home_of(last.path()),
         ..old.clone()
