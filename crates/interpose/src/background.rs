@@ -5,10 +5,11 @@
 //! that `--trust` names are left out of either in silence, unless they share a place in a file with the rank, which would go
 //! back to its own last write, and write over theirs.
 
-use crate::script::{beside, link, name_of, output_shared_with_rank, parent_of, read};
+use crate::script::{beside, output_shared_with_rank};
 use crate::{Outside, Session};
 use regrow_code::unwatched::is_trusted;
 use regrow_shm::Board;
+use regrow_sys::procfs;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
@@ -43,17 +44,18 @@ impl Process {
 
 fn examine(&pid: &u32) -> Process {
     let board = Board::inherited().expect("only a protected rank is captured");
-    let (name, line) = (name_of(pid), read(pid, "cmdline"));
+    let (name, line) = (procfs::name(pid), procfs::read(pid, "cmdline"));
     // The second word is the script of an interpreter.
     let has_trusted_word = line.split(|&byte| byte == 0).take(2).any(|it| is_trusted(&board, it));
-    let is_relay = line == b"/bin/cat\0" && link(pid, &format!("fd/{}", regrow_shm::fd::BOARD)).is_empty();
+    let is_relay =
+        line == b"/bin/cat\0" && procfs::link(pid, &format!("fd/{}", regrow_shm::fd::BOARD)).is_empty();
     let is_trusted = is_relay || has_trusted_word || is_trusted(&board, name.as_bytes());
     Process { name, is_trusted, shared_file: None }
 }
 
 /// Whether this process, or one beside the rank that it descends from, is left out in silence.
 pub fn is_trusted_to_go(pid: u32) -> bool {
-    let line = |pid| std::iter::successors(pid, |&pid| parent_of(pid));
+    let line = |pid| std::iter::successors(pid, |&pid| procfs::parent(pid));
     let board = Board::inherited().expect("only a protected rank is captured");
     let above = Vec::from_iter(line(board.rank_process()).chain(line(board.first_process())));
     line(Some(pid)).take_while(|pid| !above.contains(pid)).any(|pid| examine(&pid).is_trusted)
@@ -70,7 +72,7 @@ fn worst(pids: &[u32]) -> Process {
 /// Those that no other of them has started. One may have ended since it was listed, as a monitor's commands do all the time.
 fn tops(pids: &[u32]) -> impl Iterator<Item = &u32> {
     let exists = |pid| Pid::from_raw(pid as i32).is_some_and(|it| test_kill_process(it) != Err(Errno::SRCH));
-    pids.iter().filter(move |&&pid| parent_of(pid).map_or_else(|| exists(pid), |it| !pids.contains(&it)))
+    pids.iter().filter(move |&&pid| procfs::parent(pid).map_or_else(|| exists(pid), |it| !pids.contains(&it)))
 }
 
 impl Background {

@@ -4,9 +4,9 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::files::{Place, flags_of, opens_for_change};
-use crate::syscall::Syscall;
 use crate::undoing::calls::is_writable;
 use libc::*;
+use regrow_sys::Syscall;
 use std::os::fd::RawFd;
 
 /// What a call does to the file or the name that its path gives.

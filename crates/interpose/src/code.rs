@@ -8,11 +8,14 @@
 
 use crate::files::turns::{self, Step};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, buffer, failure};
 use crate::threads::{self, Patience};
 use crate::{Session, identity, library_ids, script};
 use libc::*;
 use regrow_code::{Client, Form, Found, Loaded, Name, loader};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::{self, path_of};
+use regrow_sys::{Returned, Syscall, buffer, failure};
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -30,7 +33,7 @@ static BUILD: OnceLock<Result<Vec<Name>, String>> = OnceLock::new();
 
 /// The process must have one thread.
 pub fn divert_loader() {
-    let Some(name) = Name::in_path(&script::link(threads::real_pid() as u32, "exe")) else { return };
+    let Some(name) = Name::in_path(&procfs::link(real_pid() as u32, "exe")) else { return };
     // SAFETY: there is one thread, and `entry` is made to stand in for `syscall`.
     if unsafe { loader::set_hook(crate::patch::entry) } {
         // SAFETY: there is one thread.
@@ -39,7 +42,7 @@ pub fn divert_loader() {
         library_ids::note_first();
         // Later another thread could fork meanwhile, and its child would wait for ever for this to be done.
         SCRIPT.get_or_init(|| {
-            let line = script::read(threads::real_pid() as u32, "cmdline");
+            let line = procfs::read(real_pid() as u32, "cmdline");
             let mut words = line.split(|&byte| byte == 0).skip(1);
             words.find(|word| !word.starts_with(b"-")).unwrap_or_default().into()
         });
@@ -103,7 +106,7 @@ pub fn is_kept_executable(path: &[u8]) -> bool {
 fn is_own_executable(path: &[u8]) -> bool {
     path == OWN_EXECUTABLE
         || identity::in_own_proc(path) == Some(b"/exe")
-        || path.ends_with(b"/exe") && path == format!("/proc/{}/exe", threads::real_pid()).as_bytes()
+        || path.ends_with(b"/exe") && path == format!("/proc/{}/exe", real_pid()).as_bytes()
 }
 
 /// The kernel would name the kept copy.
@@ -172,11 +175,11 @@ fn with_lists(call: Syscall, path: Vec<u8>, arguments: Vec<Vec<u8>>, environment
 }
 
 fn run_kept(call: Syscall) -> Option<Returned> {
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     // A rank, and a copy of one, have these numbers taken by copies of the board, or the first by `fd::HOLDER`.
-    let board = crate::files::path_of(regrow_shm::fd::BOARD);
+    let board = path_of(regrow_shm::fd::BOARD);
     let mut reserved = vec![regrow_shm::fd::LOADER, regrow_shm::fd::PROGRAM_DIRECTORY];
-    let is_board = |fd| !board.is_empty() && crate::files::path_of(fd) == board;
+    let is_board = |fd| !board.is_empty() && path_of(fd) == board;
     reserved.retain(|&fd| is_board(fd) || is_board(regrow_shm::fd::PROGRAM_DIRECTORY));
     for &fd in &reserved {
         Syscall { number: SYS_close, args: [fd as usize, 0, 0, 0, 0, 0] }.execute();
@@ -329,7 +332,7 @@ pub fn mapped_files() -> Vec<(Range<usize>, bool, Vec<u8>)> {
         let (is_code, path) = (fields.next()?.contains(&b'x'), fields.nth(3)?.trim_ascii_start());
         (path.starts_with(b"/") && !path.starts_with(b"/memfd:")).then(|| (addresses, is_code, path.to_vec()))
     };
-    script::read(threads::real_pid() as u32, "maps").split(|&byte| byte == b'\n').filter_map(area).collect()
+    procfs::read(real_pid() as u32, "maps").split(|&byte| byte == b'\n').filter_map(area).collect()
 }
 
 fn build() -> &'static Result<Vec<Name>, String> {

@@ -12,23 +12,25 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::signals::{self, Action};
-use crate::syscall::raw;
 use crate::threads;
 use libc::*;
 use regrow_shm::Board;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::sleep;
+use regrow_sys::raw;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
-use rustix::thread::Timespec;
 use std::ffi::{CStr, CString};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
+use std::time::Duration;
 
 const FAULTS: [i32; 5] = [SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV];
 const SA_RESTORER: c_int = 0x0400_0000;
 /// For a thread that has overrun its own stack. The program's handlers run there too.
 const STACK: usize = 8 << 20;
 /// After so many pauses in which another rank's core file has not grown, that rank is taken for lost.
-const PATIENCE: (u32, Timespec) = (300, Timespec { tv_sec: 0, tv_nsec: 100_000_000 });
+const PATIENCE: (u32, Duration) = (300, Duration::from_millis(100));
 
 /// Made beforehand, since the crash may be inside the allocator. Null unless a core file is wanted.
 static PATHS: AtomicPtr<Paths> = AtomicPtr::new(std::ptr::null_mut());
@@ -120,7 +122,7 @@ pub fn as_shown(action: Action) -> Action {
 extern "C" fn on_fault(signal: c_int, info: &siginfo_t, context: &ucontext_t) {
     // SAFETY: it is null, or was leaked.
     if let Some(paths) = unsafe { PATHS.load(SeqCst).as_ref() }.filter(|_| threads::is_rank()) {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         let _ = leave(paths, info, context);
         Board::inherited().inspect(|board| board.set_fault(signal));
     }
@@ -148,7 +150,7 @@ fn take_turn(unfinished: &CStr) -> Result<OwnedFd> {
     }
     let (mut size, mut pauses) = (0, 0);
     while pauses < PATIENCE.0 {
-        let _ = rustix::thread::nanosleep(&PATIENCE.1);
+        sleep(PATIENCE.1);
         // Opening it makes NFS ask the server.
         let now =
             rustix::fs::open(unfinished, OFlags::RDONLY, Mode::empty()).and_then(rustix::fs::fstat)?.st_size;

@@ -9,11 +9,12 @@ use crate::files::claims::Log;
 use crate::outage::patiently;
 use crate::route::is_server;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::threads::{self, Patience};
 use crate::{Session, files, time};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::process::thread;
+use regrow_sys::{Returned, Syscall, borrow, buffer, halt_by};
 use rustix::fs::OFlags;
 use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -148,7 +149,7 @@ fn give_up(len: usize) -> Returned {
 
 /// Other threads and signal handlers send at moments that no receipt holds. Those of one thread can at least be counted.
 fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
-    let own = threads::thread();
+    let own = thread();
     if !threads::is_inside() {
         threads::enter(Patience::Endless, |session| session.await_lease_to_ask(call));
     }
@@ -196,9 +197,8 @@ fn count_step(thread: usize, number: u64) -> Option<(usize, u64)> {
             }
         }
     };
-    patiently(count).unwrap_or_else(|errno| {
-        crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"))
-    })
+    patiently(count)
+        .unwrap_or_else(|errno| halt_by(&board, &format!("it cannot use the job directory: {errno}")))
 }
 
 fn leave_out(call: Syscall) {

@@ -13,8 +13,8 @@
 use crate::Session;
 use crate::files::claims::Log;
 use crate::outage::patiently;
-use crate::script::halt_by;
 use regrow_shm::Board;
+use regrow_sys::halt_by;
 use rustix::fs::OFlags;
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;

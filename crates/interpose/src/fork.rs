@@ -6,9 +6,10 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::children::without_signals;
-use crate::syscall::{Returned, Syscall};
 use libc::{CLONE_VM, SYS_clone, SYS_clone3, SYS_fork};
+use regrow_sys::limits::impose_on_child;
+use regrow_sys::masks::without_signals;
+use regrow_sys::{Returned, Syscall};
 use std::sync::OnceLock;
 
 static HANDLER: OnceLock<fn()> = OnceLock::new();
@@ -47,7 +48,7 @@ pub fn fork(call: Syscall) -> Option<(Returned, usize)> {
             if result == 0 {
                 crate::gate::note_process();
                 HANDLER.get().inspect(|handler| handler());
-                crate::limits::impose_on_child(true);
+                impose_on_child(true);
             }
             (result, stack)
         })

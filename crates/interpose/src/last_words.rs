@@ -5,9 +5,9 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::syscall::{Returned, Syscall, buffer, raw};
-use crate::threads;
 use libc::*;
+use regrow_sys::process::thread;
+use regrow_sys::{Returned, Syscall, buffer, raw};
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::SeqCst};
 
 /// The thread whose words are held, or zero. Only that one uses the others.
@@ -17,12 +17,12 @@ static LEN: AtomicUsize = AtomicUsize::new(0);
 
 /// Call before the handler.
 pub fn hold() {
-    let _ = THREAD.compare_exchange(0, threads::thread(), SeqCst, SeqCst);
+    let _ = THREAD.compare_exchange(0, thread(), SeqCst, SeqCst);
 }
 
 /// Comes before each call. The result is that of a write which is held. Any call that dying does not need ends the holding.
 pub fn before_call(call: Syscall) -> Option<Returned> {
-    if THREAD.load(SeqCst) != threads::thread() {
+    if THREAD.load(SeqCst) != thread() {
         return None;
     }
     let room = &WORDS[LEN.load(SeqCst)..];
@@ -46,7 +46,7 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
 
 /// Call after the handler.
 pub fn release(is_dying: bool) {
-    if THREAD.load(SeqCst) != threads::thread() {
+    if THREAD.load(SeqCst) != thread() {
         return;
     }
     // No other thread may begin to hold meanwhile, and the write must not be held.

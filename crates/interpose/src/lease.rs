@@ -7,10 +7,11 @@
 
 use crate::Session;
 use crate::files::mapped_words::MappedWords;
-use crate::syscall::{Returned, Syscall, failure, raw};
-use crate::threads::real_pid;
 use libc::*;
 use regrow_shm::{Board, clock};
+use regrow_sys::limits::imposed;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, failure, raw};
 use std::arch::global_asm;
 use std::cell::Cell;
 use std::os::fd::BorrowedFd;
@@ -184,7 +185,7 @@ fn execute_before(
     let word = threshold.map_or(&raw mut unused, MappedWords::first);
     // SAFETY: it makes the call, which the program asked for, and follows the calling convention. The word is writable.
     let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64, word) };
-    let result = crate::limits::imposed(call.number, make);
+    let result = imposed(call.number, make);
     alarm.iter().for_each(|alarm| alarm.set(Duration::ZERO));
 
     if blocked & own != 0 {

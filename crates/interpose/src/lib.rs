@@ -19,7 +19,7 @@
 //! | `background` | lets an archive go on without a monitor |
 //! | `unwatched` | deals with programs that do not load this library |
 //! | `lease` | keeps a process that has been paused from making a change late |
-//! | `limits`, `outage` | keep the program's limits, and a file server's errors, from stopping this work |
+//! | `outage` | keeps a file server's errors from stopping this work |
 //! | `undoing` | keeps what is needed to put files back as they were at an archive |
 //!
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
@@ -41,7 +41,6 @@ mod identity;
 mod last_words;
 mod lease;
 mod library_ids;
-mod limits;
 mod moving;
 mod outage;
 mod patch;
@@ -50,7 +49,6 @@ mod route;
 mod script;
 mod session;
 mod signals;
-mod syscall;
 mod threads;
 mod time;
 mod undoing;
@@ -64,20 +62,21 @@ pub use files::handlers::has_news as has_handler_news;
 pub use files::turns::{Step, Wait};
 pub use fork::set_fork_handler;
 pub use gate::collectors::SideStack;
-pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::{divert_counters, wrap_imports};
+pub use regrow_sys::limits::lift_limits;
+pub use regrow_sys::{halt_by, process::thread};
 pub use script::{
-    await_lease_of_script, before_change, die_with_parent, halt_by, is_awaited, note_finalized,
-    take_over_from_tee,
+    await_lease_of_script, before_change, die_with_parent, is_awaited, note_finalized, take_over_from_tee,
 };
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::notes as thread_notes;
-pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread, thread};
+pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
 
+use regrow_sys::paths::file_name;
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -110,7 +109,7 @@ pub fn is_interpreter() -> bool {
     static IS_INTERPRETER: OnceLock<bool> = OnceLock::new();
     *IS_INTERPRETER.get_or_init(|| {
         let path = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).unwrap_or_default();
-        let name = path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let name = file_name(path.as_bytes());
         INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
     })
 }

@@ -3,8 +3,9 @@
 //! A kept copy has other numbers on another machine, and in a copy of the job directory, where another library may have its old
 //! ones. So the loader is shown the numbers that a library had as the process started, and for a later one a digest of its name.
 
-use crate::syscall::{Returned, Syscall};
 use regrow_code::Name;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall};
 use std::sync::OnceLock;
 
 /// No real device has this bit.
@@ -30,7 +31,7 @@ pub fn examine(call: Syscall, argument: usize) -> Returned {
     let Some(mut status) = (result == 0).then(|| call.input::<libc::stat>(argument)).flatten() else {
         return result;
     };
-    let path = crate::files::path_of(call.int(0));
+    let path = path_of(call.int(0));
     let name = Name::in_path(&path);
     let is_same = |first: &[u8]| first == path || name.is_some() && Name::in_path(first) == name;
     [status.st_dev, status.st_ino] =

@@ -2,9 +2,10 @@
 
 pub mod others;
 
-use crate::syscall::Returned;
-use crate::{Session, lift_limits};
+use crate::Session;
 use regrow_protocol::roster::SEE_TO_SERVER;
+use regrow_sys::Returned;
+use regrow_sys::limits::lift_limits;
 pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
 use std::time::Duration;

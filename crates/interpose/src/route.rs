@@ -14,10 +14,10 @@ use crate::children::{Start, pipes, segments};
 use crate::files::turns::{self, Step};
 use crate::files::{self, Place};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::{children, code, datagrams, identity, script, time, undoing};
 use libc::*;
+use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
 
 /// Greater than the number of any call that concerns us.
 pub const NUMBERS: usize = 512;
@@ -242,8 +242,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         script::note_limit(call);
     }
     if call.number == SYS_prlimit64
-        && (threads::is_rank() || script::is_watched() || undoing::others::is_child())
-        && let Some(result) = crate::limits::answer(call)
+        // A child that shares the rank's memory must leave the rank's limits there.
+        && (threads::is_rank() || !threads::is_open() && (script::is_watched() || undoing::others::is_child()))
+        && let Some(result) = regrow_sys::limits::answer(call, || identity::getpid())
     {
         return Routed::Answered(result);
     }
@@ -409,7 +410,7 @@ fn ask_machine(call: Syscall) -> Option<Returned> {
     if let Some((argument, len)) = filled {
         // The kernel reads some of these before it fills them.
         // SAFETY: it would use this buffer.
-        let given = || unsafe { crate::syscall::buffer(call.args[argument], len) };
+        let given = || unsafe { buffer(call.args[argument], len) };
         let mut answer = Some(given().to_vec()).filter(|it| !it.is_empty())?;
         let result = turns::enter_for(Step::Call, Patience::Brief, |session| {
             session.remember_filling(Question::about(call.number, 0), &mut answer, |_, answer| {
@@ -476,9 +477,9 @@ pub fn is_server(address: &[u8]) -> bool {
 /// Whether the call opens a connection to anything but a name service.
 pub fn reaches_server(call: Syscall) -> bool {
     // SAFETY: the kernel would read this address.
-    let address = || unsafe { crate::syscall::buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
+    let address = || unsafe { buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
     // To connect a datagram socket sends nothing, and is how programs find out their own address.
-    let kind = || rustix::net::sockopt::socket_type(crate::syscall::borrow(call.int(0).max(0)));
+    let kind = || rustix::net::sockopt::socket_type(borrow(call.int(0).max(0)));
     call.number == SYS_connect
         && is_server(address())
         && kind().is_ok_and(|kind| kind != rustix::net::SocketType::DGRAM)
@@ -498,7 +499,7 @@ fn connect(call: Syscall) -> Option<Returned> {
         (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
     threads::enter(Patience::Endless, |session| {
         let result = session.remember(question, |_| made.unwrap_or(0));
-        if result == 0 || [EINPROGRESS, EINTR].map(crate::syscall::failure).contains(&result) {
+        if result == 0 || [EINPROGRESS, EINTR].map(failure).contains(&result) {
             if made.is_none() {
                 session
                     .recorder

@@ -3,6 +3,7 @@
 use crate::Outside;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, Outcome};
+use regrow_sys::limits::{Lifted, lift_limits};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
@@ -139,8 +140,8 @@ impl Session<'_> {
     }
 
     /// Comes before a look outside that will have a new receipt. No predecessor can have got beyond that.
-    pub(crate) fn go_live(&mut self) -> crate::limits::Lifted {
-        let lifted = crate::lift_limits();
+    pub(crate) fn go_live(&mut self) -> Lifted {
+        let lifted = lift_limits();
         self.attach();
         self.check_retraced_mappings();
         self.publish_old_writes();

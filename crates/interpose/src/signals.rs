@@ -20,16 +20,20 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::fence::{self, Fence};
-use crate::syscall::{Returned, Syscall, raw};
 use crate::{children, core_file, last_words, script, threads};
 use libc::*;
 use regrow_shm::Board;
+use regrow_sys::masks::without_signals;
+use regrow_sys::process::{raise, real_pid, sleep, thread_id};
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, end_incarnation, failure, raw};
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
 use std::ffi::CStr;
 use std::io::Write;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 /// The gate has the first, and the others are the C library's.
 const UNWRAPPED: [i32; 3] = [SIGSYS, 32, 33];
@@ -44,7 +48,7 @@ const UNMARKED: [i32; 3] = [SIGTSTP, SIGCONT, SIGWINCH];
 /// A mark needs more room than a program may have given its alternate stack.
 const MARKING_STACK: usize = 256 << 10;
 /// How much later than a rank its daemon may act on `SIGTERM`. A capture waits for longer for a thread that blocks signals.
-const SHUTDOWN: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
+const SHUTDOWN: Duration = Duration::from_secs(2);
 /// The program's handler for each signal, and whether the wrapper has added `SA_SIGINFO` to its flags.
 static HANDLERS: [(AtomicUsize, AtomicBool); 65] =
     [const { (AtomicUsize::new(0), AtomicBool::new(false)) }; 65];
@@ -120,7 +124,7 @@ pub fn die_of(signal: c_int) {
     let (default, set) = (Action::default(), 1u64 << (signal - 1));
     raw(SYS_rt_sigaction, [signal as usize, &raw const default as usize, 0, size_of::<u64>()]);
     raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const set as usize, 0, size_of::<u64>()]);
-    threads::raise(signal);
+    raise(signal);
 }
 
 extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
@@ -130,7 +134,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         return die_of(signal);
     }
     core_file::before_handler(signal);
-    let sender = sender(details).filter(|&(pid, _)| pid != threads::real_pid());
+    let sender = sender(details).filter(|&(pid, _)| pid != real_pid());
     // Slurm signals every process of a step, so the daemon has it too, and passes it on in a way that can be replayed.
     if regrow_shm::USER_SIGNALS.contains(&signal) && sender.is_some_and(is_slurm) && threads::is_rank() {
         return;
@@ -192,15 +196,15 @@ fn is_forgiven(signal: c_int) -> bool {
 }
 
 fn mark(signal: c_int, sender: Option<Sender>) {
-    let is_anothers = sender.is_some_and(|(pid, _)| pid != threads::real_pid());
+    let is_anothers = sender.is_some_and(|(pid, _)| pid != real_pid());
     if is_anothers && !UNMARKED.contains(&signal) && threads::is_rank() {
         if matches!(signal, SIGHUP | SIGINT) {
             without_signals(|| {
-                let _ = rustix::thread::nanosleep(&SHUTDOWN);
+                sleep(SHUTDOWN);
                 if sender.is_some_and(is_system)
                     && let Some(board) = Board::inherited()
                 {
-                    script::end_incarnation(&board);
+                    end_incarnation(&board);
                 }
             });
         }
@@ -212,17 +216,6 @@ fn mark(signal: c_int, sender: Option<Sender>) {
             )
         });
     }
-}
-
-fn without_signals(action: impl FnOnce()) {
-    let (all, mut before) = (u64::MAX, 0u64);
-    let set_mask = |new: *const u64, old: *mut u64| {
-        let args = [SIG_SETMASK as usize, new as usize, old as usize, size_of::<u64>(), 0, 0];
-        Syscall { number: SYS_rt_sigprocmask, args }.execute()
-    };
-    set_mask(&raw const all, &raw mut before);
-    action();
-    set_mask(&raw const before, std::ptr::null_mut());
 }
 
 /// Leaves the alternate stack meanwhile, if this thread is on it. The kernel would then start another handler at its top.
@@ -275,9 +268,9 @@ fn admit_termination(signal: c_int, (pid, user): Sender) {
     IS_TERMINATING.store(true, SeqCst);
     // Another signal would cut the wait short.
     without_signals(|| {
-        let _ = rustix::thread::nanosleep(&SHUTDOWN);
+        sleep(SHUTDOWN);
         if is_system((pid, user)) {
-            script::end_incarnation(&board);
+            end_incarnation(&board);
         }
         if signal == SIGINT && script::drops_interrupt() {
             return;
@@ -303,7 +296,7 @@ fn is_descendant(pid: u32) -> bool {
         let rest = stat.rsplit(|&byte| byte == b')').next()?;
         str::from_utf8(rest).ok()?.split_whitespace().nth(1)?.parse().ok()
     };
-    std::iter::successors(Some(pid), parent).any(|pid| pid == threads::real_pid() as u32)
+    std::iter::successors(Some(pid), parent).any(|pid| pid == real_pid() as u32)
 }
 
 /// Only taking a pending `SIGTERM` shows who has sent it, so it is taken and queued again.
@@ -316,9 +309,9 @@ fn sender_of_pending() -> Option<Sender> {
         is_taken =
             raw(SYS_rt_sigtimedwait, [&raw const set as usize, at, &raw const at_once as usize, 8]) > 0;
         // The kernel lets a thread name any sender if it names itself as the receiver.
-        let thread = rustix::thread::gettid().as_raw_nonzero().get() as usize;
+        let thread = thread_id() as usize;
         if is_taken && info.si_code == SI_TKILL {
-            raw(SYS_rt_tgsigqueueinfo, [threads::real_pid() as usize, thread, signal, at]);
+            raw(SYS_rt_tgsigqueueinfo, [real_pid() as usize, thread, signal, at]);
         } else if is_taken {
             raw(SYS_rt_sigqueueinfo, [thread, signal, at, 0]);
         }
@@ -404,17 +397,17 @@ pub fn interrupt_sleep(call: Syscall) -> Option<Returned> {
     if let Some(at) = length {
         call.output(at + 1, call.input::<Timespec>(at)?);
     }
-    Some(crate::syscall::failure(EINTR))
+    Some(failure(EINTR))
 }
 
 fn note_terminator() {
     if let Some(board) = Board::inherited().or_else(Board::lent) {
-        board.set_terminator(threads::real_pid() as u32);
+        board.set_terminator(real_pid() as u32);
     }
 }
 
 fn is_signalfd(fd: c_int) -> bool {
-    crate::files::path_of(fd) == b"anon_inode:[signalfd]"
+    path_of(fd) == b"anon_inode:[signalfd]"
 }
 
 fn slot(signal: i32) -> Option<&'static (AtomicUsize, AtomicBool)> {

@@ -8,11 +8,13 @@ pub mod sharing;
 pub mod values;
 
 use crate::Session;
-use std::arch::asm;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::{real_pid, sleep, thread};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
+use std::time::Duration;
 
 /// How long to wait for another thread's turn with the receipts to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,15 +57,6 @@ static HAS_HAD_CHILD: AtomicBool = AtomicBool::new(false);
 /// The thread that is ending the process, if one is.
 static EXITING_THREAD: AtomicUsize = AtomicUsize::new(0);
 
-/// The address of this thread's control block. Unlike its tid, that survives a restore.
-#[inline]
-pub fn thread() -> usize {
-    let pointer;
-    // SAFETY: the x86-64 TLS ABI keeps the block's own address in its first word.
-    unsafe { asm!("mov {}, fs:0", out(reg) pointer, options(nostack, readonly, preserves_flags)) };
-    pointer
-}
-
 /// Makes the calling thread the one whose clock readings and random numbers are recorded. Other
 /// threads take theirs in an order that timing decides, which one sequence of receipts cannot hold.
 pub fn note_recorded_thread() {
@@ -105,16 +98,6 @@ pub fn expect_child() {
     HAS_HAD_CHILD.store(true, Relaxed);
 }
 
-pub fn real_pid() -> i32 {
-    rustix::process::getpid().as_raw_nonzero().get()
-}
-
-/// Sends this thread a signal, as the kernel does with the failure of a call.
-pub fn raise(signal: i32) {
-    let args = [real_pid(), rustix::thread::gettid().as_raw_nonzero().get(), signal, 0, 0, 0];
-    crate::syscall::Syscall { number: libc::SYS_tgkill, args: args.map(|it| it as usize) }.execute();
-}
-
 pub fn note_process() {
     PROCESS.store(real_pid(), Relaxed);
 }
@@ -140,7 +123,7 @@ pub fn begin_exit() {
 pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     enter_under_limits(patience, |session| {
         // Those that may wait are the ones that use files.
-        let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
+        let _lifted = (patience == Patience::Endless).then(lift_limits);
         action(session)
     })
 }
@@ -151,7 +134,7 @@ pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Sessio
         return None;
     }
     while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && is_rank() {
-        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 1, tv_nsec: 0 });
+        sleep(Duration::from_secs(1));
     }
     let (mut action, mut result) = (Some(action), None);
     (ENTRANCE.get()?.enter)(patience, &mut |session| {

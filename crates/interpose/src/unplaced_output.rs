@@ -4,9 +4,9 @@
 //! print or flush at any moment, and a faithful replay may then come to that line much later. And a thread that
 //! lives across a call may tell the main one when to print.
 
-use crate::syscall::borrow;
 use crate::threads;
 use regrow_shm::{Board, fd};
+use regrow_sys::borrow;
 use rustix::fs::{Dir, DirEntry, Mode, OFlags};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 

@@ -13,13 +13,17 @@ mod tracer;
 pub use tracer::serve_if_summoned;
 
 use crate::code::{library_in, words};
-use crate::files::{path_of, show, this_host};
+use crate::files::this_host;
 use crate::outage::others::look_before;
-use crate::syscall::Syscall;
 use crate::undoing::others::{is_child, keep_unseen};
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{file_name, show};
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::{self, path_of};
+use regrow_sys::{Syscall, halt_by};
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -45,7 +49,7 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     let is_preloaded = is_there(b"/proc/self/fd")
         && variable("LD_PRELOAD=")
             .is_some_and(|list| library_in(list).is_some_and(is_there) || is_put_back());
-    match path.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
+    match file_name(&path) {
         // That is how Python finds libraries, and what `ldd` runs.
         b"ldconfig" | b"ldconfig.real" if has(&["-p", "--print-cache", "--version"]) => false,
         name if name.starts_with(b"ld-linux") || name == b"ld.so" => {
@@ -88,7 +92,7 @@ pub fn before(board: &Board<BorrowedFd>, call: Syscall) {
         SYS_execve | SYS_execveat => {
             // Without the board the library would be loaded, and do nothing.
             let _ = rustix::io::fcntl_setfd(board.0, rustix::io::FdFlags::empty());
-            let (own, program) = (crate::threads::real_pid() as u32, program_of(call));
+            let (own, program) = (real_pid() as u32, program_of(call));
             if cannot_be_watched(call) {
                 if !may_be_traced(board, call, &program) || tracer::summon(&program).is_none() {
                     crate::script::doubt_log(own, &program);
@@ -113,11 +117,11 @@ fn may_be_traced(board: &Board<BorrowedFd>, exec: Syscall, program: &[u8]) -> bo
     let environment = words(exec, 2);
     let has = |name: &str| environment.iter().any(|it| it.starts_with(name.as_bytes()));
     // Only a tracer can copy what a trusted program prints to the log of `tee`.
-    let is_logged = |fd| crate::script::log_for(crate::threads::real_pid() as u32, fd).is_some();
+    let is_logged = |fd| crate::script::log_for(real_pid() as u32, fd).is_some();
     // To remove that one variable is how a user asks Regrow to keep out of a program.
     let is_left_alone = has("REGROW_RANK=") && !has("LD_PRELOAD=")
         || is_trusted(board, program) && !is_logged(1) && !is_logged(2);
-    let is_first = board.first_process() == Some(crate::threads::real_pid() as u32);
+    let is_first = board.first_process() == Some(real_pid() as u32);
     !(is_left_alone
         || is_first
         || crate::threads::is_rank()
@@ -136,14 +140,14 @@ pub fn begin(deed: &str) {
 }
 
 pub fn note_deed(board: &Board<BorrowedFd>, deed: &str) {
-    let path = crate::script::link(crate::threads::real_pid() as u32, "exe");
+    let path = procfs::link(real_pid() as u32, "exe");
     let kept = regrow_code::Name::in_path(&path);
     let program = kept.as_ref().map_or(&path[..], |name| name.origin().as_os_str().as_bytes());
     note(board, program, &format!("{} {deed}", show(program)));
 }
 
 fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     if board.0.as_raw_fd() == fd::BOARD {
         crate::script::before_change(&format!("run {}, which cannot be watched", show(program)));
     }
@@ -164,7 +168,7 @@ fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {
             show(program)
         )),
         Err(errno) if !board.is_dismissed() => {
-            crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}"))
+            halt_by(board, &format!("it cannot use the job directory: {errno}"))
         }
         _ => {}
     }

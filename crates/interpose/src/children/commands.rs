@@ -12,6 +12,7 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::Used;
 use crate::undoing::others::has_descendants;
+use regrow_sys::limits::imposed;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 type System = unsafe extern "C" fn(*const c_char) -> c_int;
@@ -113,7 +114,7 @@ impl Session<'_> {
             let mut diverted = printing::divert();
             let loan = session.await_lease_for_child();
             let before = Used::in_kernel();
-            let status = diverted.during(|| crate::limits::imposed(libc::SYS_clone, run));
+            let status = diverted.during(|| imposed(libc::SYS_clone, run));
             drop(loan);
             session.require_trail_followed(lent.family);
             printed = Some(diverted.end());

@@ -2,10 +2,11 @@
 
 use crate::files::{self, MOST_RECORDED};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, buffer};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_protocol::rank::Recalled;
+use regrow_sys::process::raise;
+use regrow_sys::{Returned, Syscall, buffer};
 use std::os::fd::RawFd;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -181,7 +182,7 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     let (result, is_broken) = recorded.or(made.map(|result| (result, false)))?;
     if is_broken {
         // Live, this merges with the one that is pending.
-        threads::raise(SIGPIPE);
+        raise(SIGPIPE);
     }
     drop(held);
     let mut rest = &bytes[..filled(result)];

@@ -5,12 +5,13 @@ use super::pipes;
 use crate::Session;
 use crate::files::{self, MOST_RECORDED};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::threads::{self, Patience};
 use libc::{
     SYS_copy_file_range, SYS_getdents64, SYS_lseek, SYS_preadv2, SYS_read, SYS_readv, SYS_sendfile,
     SYS_splice,
 };
+use regrow_sys::process::thread;
+use regrow_sys::{Returned, Syscall, borrow, buffer, procfs};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
@@ -41,12 +42,7 @@ impl Offsets {
     }
 
     fn now() -> Offsets {
-        // The C library's way to list a directory would use the program's heap, which `fork` has locked.
-        let directory =
-            rustix::fs::open(c"/proc/thread-self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
-        let names = directory.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();
-        let open: Vec<RawFd> =
-            names.filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok()).collect();
+        let open = Vec::from_iter(procfs::list("/proc/thread-self/fd").map(|fd| fd as RawFd));
         Offsets(open.into_iter().filter(|&fd| files::is_unrecorded(fd)).filter_map(Offsets::of).collect())
     }
 
@@ -126,7 +122,7 @@ pub struct Frames {
 impl Frames {
     pub fn above(start: usize) -> Frames {
         // A second thread's variables lie above its stack, so there only the C library's frames are taken.
-        let mut bytes = vec![0; if threads::thread() < start { 16 << 10 } else { 1 << 10 }];
+        let mut bytes = vec![0; if thread() < start { 16 << 10 } else { 1 << 10 }];
         // This read stops where the stack does.
         let memory =
             rustix::fs::open(c"/proc/thread-self/mem", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());

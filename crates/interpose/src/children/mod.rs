@@ -27,7 +27,6 @@ pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 use crate::Session;
 use crate::files::{Intent, Lent};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use crate::undoing::others::{Loan, has_descendants, is_alive};
 use inherited::{Frames, Offsets};
@@ -35,8 +34,9 @@ use libc::*;
 use pipes::Given;
 use printing::Diverted;
 use regrow_protocol::rank::Recalled;
+use regrow_sys::limits::impose_on_child;
+use regrow_sys::{Returned, Syscall, borrow};
 use rehearsal::Rehearsed;
-pub use relay::without_signals;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -137,7 +137,7 @@ pub fn suspends_parent(call: Syscall) -> bool {
 
 /// The first thing that a child of `vfork` or `posix_spawn` does.
 pub fn begin_in_shared_memory() {
-    crate::limits::impose_on_child(false);
+    impose_on_child(false);
 }
 
 /// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
@@ -216,7 +216,7 @@ pub fn note_leaving(call: Syscall) {
     }
     // The C library makes the shell of `system` while its caller is inside Regrow, so that begins unseen.
     if call.number == SYS_execve && is_ranks_child && threads::is_inside() {
-        crate::limits::impose_on_child(false);
+        impose_on_child(false);
     }
 }
 

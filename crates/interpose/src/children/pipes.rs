@@ -7,9 +7,10 @@
 use super::exchange::{self, Kind, exchange};
 use crate::files;
 use crate::files::turns::{self, Ask};
-use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use libc::*;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
@@ -76,7 +77,7 @@ fn is_filled(fd: RawFd) -> bool {
         |fd| rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|it| it.bits() as i32 & O_ACCMODE == O_RDONLY);
     let are_all_read_only =
         |open: Vec<RawFd>| open.into_iter().filter(|&it| inode(it) == inode(fd)).all(is_read_only);
-    files::path_of(fd).starts_with(b"pipe:") && files::open_descriptors().is_ok_and(are_all_read_only)
+    path_of(fd).starts_with(b"pipe:") && files::open_descriptors().is_ok_and(are_all_read_only)
 }
 
 pub fn note_input(fd: RawFd) {
@@ -136,7 +137,7 @@ pub fn adopt(descriptors: &[RawFd]) {
     FILLED.get_or_init(|| filled.collect()).iter().for_each(|&fd| set(fd, OWN));
     for &fd in descriptors.iter().filter(|&&fd| fd > STDERR_FILENO) {
         let is_other_end = |&other: &RawFd| inode(other) == inode(fd) && access(other) != access(fd);
-        match files::path_of(fd) {
+        match path_of(fd) {
             name if name.starts_with(b"pipe:") && descriptors.iter().any(is_other_end) => set(fd, OWN),
             name if name.starts_with(b"socket:") || name == b"anon_inode:[eventfd]" => set(fd, UNRECORDED),
             _ => note_opened(fd),
@@ -281,7 +282,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
             Some(result)
         }
         SYS_tee if is_copied_to_logs(call.int(1)) => peek_for_logs(call),
-        _ if let Some(errno) = files::flaw_of_buffers(call) => Some(crate::syscall::failure(errno)),
+        _ if let Some(errno) = files::flaw_of_buffers(call) => Some(failure(errno)),
         _ => use_ends(call, exchange::kind(call)?),
     }
 }

@@ -9,7 +9,7 @@ use super::relay::Relay;
 use crate::Session;
 use crate::files::{open_descriptors, replace_descriptor};
 use crate::session::Question;
-use crate::syscall::borrow;
+use regrow_sys::borrow;
 use rustix::fs::FileType;
 use rustix::io::{fcntl_dupfd_cloexec, fcntl_getfd};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};

@@ -5,10 +5,10 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use super::without_signals;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::masks::without_signals;
+use regrow_sys::{Returned, Syscall, borrow, failure, procfs};
 use std::io::Write;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -86,7 +86,7 @@ pub fn rehearse(call: Syscall) -> Rehearsed {
         while copy > 0 && execute(SYS_waitid, args) == failure(EINTR) {}
     };
     wait(WNOWAIT);
-    let name = crate::script::name_of(copy as u32);
+    let name = procfs::name(copy as u32);
     wait(0);
     Rehearsed::Command(name.strip_prefix(NAME).and_then(|digits| u64::from_str_radix(digits, 16).ok()))
 }

@@ -3,8 +3,9 @@
 //! A file in memory would need no process. But a child that opens `/dev/stderr` would then truncate it.
 
 use super::printing::ASIDE;
-use crate::syscall::Syscall;
 use libc::*;
+use regrow_sys::Syscall;
+use regrow_sys::masks::without_signals;
 use rustix::fs::MemfdFlags;
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
 use rustix::pipe::{PipeFlags, SpliceFlags, splice};
@@ -121,17 +122,6 @@ fn raw(number: i64, [a, b, c, d]: [usize; 4]) -> i64 {
 /// These processes send no signal when they end, which also hides them from the program's own calls to `wait`.
 fn reap(process: i64) {
     while raw(SYS_wait4, [process as usize, 0, __WCLONE as u32 as usize, 0]) == -i64::from(EINTR) {}
-}
-
-/// A process that starts meanwhile never runs one of the program's handlers.
-pub fn without_signals<T>(action: impl FnOnce() -> T) -> T {
-    let mut mask = u64::MAX;
-    let mut swap =
-        || raw(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw mut mask as usize, &raw mut mask as usize, 8]);
-    swap();
-    let result = action();
-    swap();
-    result
 }
 
 /// The new process shares the rank's memory and descriptors, so starting it costs the same however large the rank is.

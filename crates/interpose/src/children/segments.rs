@@ -6,9 +6,10 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::Session;
-use crate::syscall::{Returned, Syscall, raw};
 use crate::threads::{self, Patience};
 use libc::*;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, raw};
 use std::collections::BTreeMap;
 
 pub const WHAT: &str = "System V shared memory";
@@ -22,7 +23,7 @@ pub fn is_private(id: i32) -> bool {
     let mut status: shmid_ds = unsafe { std::mem::zeroed() };
     raw(SYS_shmctl, [id as usize, IPC_STAT as usize, &raw mut status as usize, 0]) == 0
         && status.shm_perm.__key == IPC_PRIVATE
-        && status.shm_cpid == threads::real_pid()
+        && status.shm_cpid == real_pid()
 }
 
 /// In the rank. The result is the call's, if that concerns such a segment.

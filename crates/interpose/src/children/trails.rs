@@ -3,8 +3,8 @@
 use crate::Session;
 use crate::files::claims::{Key, key};
 use crate::files::trail;
-use crate::syscall::borrow;
 use regrow_shm::{Board, fd};
+use regrow_sys::borrow;
 use serde::{Deserialize, Serialize};
 
 /// What the receipt that announces a child says of its trail.

@@ -1,7 +1,8 @@
 //! Whose `vfork` it is. The child of a program's own may store anything in the rank's memory, which replay would lack.
 //! An interpreter's child runs none of the program's code, and that of `posix_spawn` stores only to the stack.
 
-use crate::syscall::Syscall;
+use regrow_sys::Syscall;
+use regrow_sys::paths::file_name;
 use std::ffi::{CStr, c_int, c_void};
 
 /// Lets this thread be parked while `action` waits for another's child, and tells it whether the caller is the C library's
@@ -35,7 +36,7 @@ pub fn is_interpreters(call: Syscall) -> bool {
     // The C library keeps the address that it will return to where a first argument would be.
     crate::is_interpreter()
         && object(call.args[0]).is_some_and(|(base, path)| {
-            let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+            let name = file_name(path);
             let name = name.strip_prefix(b"lib").unwrap_or(name);
             // SAFETY: this only asks.
             let program = object(unsafe { libc::getauxval(libc::AT_ENTRY) } as usize);

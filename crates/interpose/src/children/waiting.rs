@@ -4,11 +4,14 @@ use super::UNREAPED;
 use super::zombies::{self, Ending};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
 use crate::time::Used;
 use libc::*;
 use regrow_protocol::rank::Recalled;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, failure, procfs};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 
@@ -101,9 +104,9 @@ impl Session<'_> {
     ///
     /// Timing decides when this is called. That is safe only because a replay from an earlier checkpoint halts at its receipts.
     pub fn bury_vanished_children(&mut self) -> bool {
-        let (own, children) = (threads::real_pid() as u32, &mut self.outside.children);
-        let listed = crate::script::read(own, &format!("task/{own}/children"));
-        for pid in crate::files::show(&listed).split_whitespace().filter_map(|it| it.parse().ok()) {
+        let (own, children) = (real_pid() as u32, &mut self.outside.children);
+        let listed = procfs::read(own, &format!("task/{own}/children"));
+        for pid in show(&listed).split_whitespace().filter_map(|it| it.parse().ok()) {
             let is_unknown = !children.unreaped.contains_key(&pid) && REAPER.load(Relaxed) == NOBODY;
             if let (true, Ok(Some(ending))) = (is_unknown, zombies::look_at(pid)) {
                 children.zombies.insert(pid, ending);
@@ -129,7 +132,7 @@ impl Session<'_> {
                 vanished
             }
         };
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         self.bury_all(vanished);
     }
 

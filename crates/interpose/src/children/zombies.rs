@@ -7,8 +7,8 @@
 
 use super::waiting::{CODE, INFO, USAGE};
 use crate::Outside;
-use crate::syscall::{Returned, Syscall, raw};
 use libc::*;
+use regrow_sys::{Returned, Syscall, raw};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

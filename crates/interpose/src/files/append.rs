@@ -19,8 +19,10 @@ use super::location::refresh;
 use super::reopening::{reopen, with_own};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, borrow};
 use regrow_shm::clock;
+use regrow_sys::limits::{lift_limits, repeat_signal};
+use regrow_sys::process::sleep;
+use regrow_sys::{Returned, borrow};
 use regrow_undo::identity::{system_of, true_size_where};
 use regrow_undo::printed::Printed;
 use rustix::fs::{OFlags, SeekFrom};
@@ -47,7 +49,7 @@ struct Copy {
 
 impl Session<'_> {
     pub(super) fn append(&mut self, fd: RawFd, bytes: &[u8], moves_offset: bool) -> Returned {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         let asked = Asked::of(Question::new(libc::SYS_write, bytes), fd);
         let whole = [Claim::whole(self.key_of(fd), Action::Write)];
         let Intent { before: (since, size), in_doubt } =
@@ -91,7 +93,7 @@ impl Session<'_> {
         });
         if is_replayed {
             // Others may have appended, so the file may have reached any limit that there is.
-            crate::limits::repeat_signal(result, u64::MAX);
+            repeat_signal(result, u64::MAX);
         }
         self.put_off_sync(fd);
         let (files, landed) = (&mut self.outside.files, &bytes[..result.max(0) as usize]);
@@ -232,7 +234,7 @@ impl Session<'_> {
             if printed.file_len >= region.end || clock() > deadline {
                 break;
             }
-            super::sleep(Duration::from_millis(50));
+            sleep(Duration::from_millis(50));
         }
         Vec::from_iter(printed.ranges.into_iter().filter(|it| region.start < it.end && it.start < region.end))
     }

@@ -6,9 +6,9 @@ use super::table::{Kind, State};
 use crate::Session;
 use crate::route::renumbering::{recount_links, renumber};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::*;
 use regrow_protocol::rank::Recalled;
+use regrow_sys::{Returned, Syscall, borrow, buffer};
 use std::os::fd::RawFd;
 
 /// A question, and the open files that have to be there for it to be asked live.
@@ -90,7 +90,7 @@ impl Session<'_> {
                     real = inode;
                     table.shown(inode)
                 });
-                let at = place.map(|it| (super::change::at(it.directory), call.path(it.argument)));
+                let at = place.map(|it| (regrow_sys::at(it.directory), call.path(it.argument)));
                 let sighting =
                     at.zip(shown).and_then(|(at, shown)| table.numbers.introduce_at(at, real, shown));
                 ((result, len, shown.and_then(|(device, _)| table.devices.introduce(device)), sighting), len)

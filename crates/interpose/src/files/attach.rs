@@ -3,16 +3,19 @@
 use super::ask::Asked;
 use super::descriptors::replace_descriptor;
 use super::inventory::SHARE;
-use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
+use super::location::{THOROUGH, open_path, reopen};
 use super::mapping::Mapping;
 use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
 use crate::Session;
 use crate::outage::{is_outage, waited_in_vain};
-use crate::syscall::borrow;
 use libc::AT_FDCWD;
 use regrow_code::{Client, Name};
 use regrow_shm::clock;
+use regrow_sys::borrow;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::procfs::{path_of, proc_path};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags, RawDir, SeekFrom};
 use rustix::io::Errno;
@@ -150,7 +153,7 @@ impl Session<'_> {
 
     #[cold]
     fn attach_all(&mut self) {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         self.require_children();
         self.require_sockets();
         self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
@@ -205,7 +208,7 @@ impl Session<'_> {
     /// Not live. A file that is out of reach would be taken for one that has been deleted. This process has written
     /// nothing yet, so it is free to try another machine.
     pub(super) fn await_server(&mut self, path: &[u8]) {
-        let doing = format!("open {} again", super::show(path));
+        let doing = format!("open {} again", show(path));
         let look = || open_path(CWD, path).err().filter(|&errno| is_outage(errno)).map_or(Ok(()), Err);
         if let Err(errno) = self.patiently(&doing, |_| look()) {
             self.recorder.leave_machine(waited_in_vain(&doing, errno))
@@ -249,7 +252,7 @@ impl Session<'_> {
 
     /// The error is a reason, for the user.
     pub(super) fn reattach(&mut self, fd: RawFd, patience: Duration) -> Result<(), String> {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         self.outside.files.table[fd].inode = (0, 0);
         self.take_up_final_copy(fd);
         let file = &self.outside.files.table[fd];

@@ -6,14 +6,14 @@
 
 use super::inventory::{self, with_lists};
 use super::location::{Location, open_path};
-use super::moved;
 use super::own_disk::this_host;
 use super::scratch::Attributes;
 use super::table::{Found, Version, examine, version_of};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
+use regrow_sys::paths::{moved, parent, show};
+use regrow_sys::{Syscall, borrow};
 use regrow_undo::identity::FileId;
 use regrow_undo::own_disks::{Author, Change, Standing, plain_name};
 use rustix::fs::{self, CWD, Mode, OFlags};
@@ -237,9 +237,8 @@ impl Session<'_> {
                 copy.place.clone().filter(|it| plain_name(it) == name).unwrap_or_else(|| name.clone())
             };
             let inside = [&path[..], b"/"].concat()..[&path[..], b"0"].concat();
-            let found = copies.extract_if(inside, |name, copy| {
-                super::parent(name) == path && differs(&place(name, copy), copy)
-            });
+            let found = copies
+                .extract_if(inside, |name, copy| parent(name) == path && differs(&place(name, copy), copy));
             outdated.extend(found.map(|(name, copy)| place(&name, &copy)));
         }
         let cut = self.recorder.cut();
@@ -333,7 +332,7 @@ impl Session<'_> {
         }
         let (mut copies, cut) = (std::mem::take(&mut self.outside.files.carried.0), self.recorder.cut());
         for (name, copy) in &mut copies {
-            copy.place = self.wait_out(&format!("put {} back", super::show(name)), |session| {
+            copy.place = self.wait_out(&format!("put {} back", show(name)), |session| {
                 session.recorder.await_lease();
                 with_lists(&board(), |lists| {
                     lists.follow()?;

@@ -10,16 +10,19 @@
 use super::ask::Asked;
 use super::claims::{Action, Claim, Rival, Stage, Tick, key};
 use super::late::effects;
-use super::location::{Location, proc_path, reopen};
+use super::location::{Location, reopen};
 use super::names::Name;
 use super::paths::Place;
 use super::pinned::{LOOK_AGAIN, Pinned};
 use super::table::State;
-use super::{show, sleep};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow};
 use libc::*;
+use regrow_sys::limits::repeat_signal;
+use regrow_sys::paths::show;
+use regrow_sys::process::sleep;
+use regrow_sys::procfs::proc_path;
+use regrow_sys::{Returned, Syscall, at, borrow};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -107,11 +110,6 @@ impl Edit {
         };
         Ok(Edit { file, claim, witness, is_void })
     }
-}
-
-/// The directory that a path is relative to.
-pub fn at(directory: i32) -> std::os::fd::BorrowedFd<'static> {
-    if directory < 0 { rustix::fs::CWD } else { borrow(directory) }
 }
 
 fn follows_links(call: Syscall) -> bool {
@@ -310,7 +308,7 @@ impl Session<'_> {
             _ => 0,
         };
         if is_replayed {
-            crate::limits::repeat_signal(result, len as u64);
+            repeat_signal(result, len as u64);
         }
         resized.into_iter().for_each(|fd| self.put_off_sync(fd));
         self.note_attributes_of_removed(asked.question);

@@ -11,15 +11,18 @@
 
 use super::change::Edit;
 use super::claims::{Action, Claim, EVERYTHING, Log};
-use super::location::{Location, path_of};
+use super::location::Location;
 use super::names::Name;
 use super::table::Inode;
 use super::{Place, bytes_written_by, parts, second_place};
 use crate::changes::{self, ByPath};
-use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::{changed_through_descriptor, is_writable};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::paths::{MOST_LINKS, join};
+use regrow_sys::process::{real_pid, thread_id};
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Syscall, borrow};
 use rustix::io::Result;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -37,13 +40,9 @@ type Held = BTreeMap<Inode, Vec<Claim>>;
 /// A process, and those of its threads that have open claims. To forget them only leaves them to the rank.
 static THREADS: Mutex<(i32, BTreeMap<i32, Held>)> = Mutex::new((0, BTreeMap::new()));
 
-fn thread() -> i32 {
-    rustix::thread::gettid().as_raw_nonzero().get()
-}
-
 /// `None` if another thread has the lock, or had it when this process was forked.
 fn with_threads<T>(action: impl FnOnce(&mut BTreeMap<i32, Held>) -> T) -> Option<T> {
-    let (mut threads, process) = (THREADS.try_lock().ok()?, crate::threads::real_pid());
+    let (mut threads, process) = (THREADS.try_lock().ok()?, real_pid());
     if threads.0 != process {
         *threads = (process, BTreeMap::new());
     }
@@ -61,8 +60,8 @@ fn claim_for_thread(claims: &[Claim]) -> Result<()> {
     if claims.is_empty() {
         return Ok(());
     }
-    with_threads(|threads| _ = threads.entry(thread()).or_default());
-    family().and_then(|(mut log, family)| log.open_claims(&format!("{family}.{}", thread()), claims))
+    with_threads(|threads| _ = threads.entry(thread_id()).or_default());
+    family().and_then(|(mut log, family)| log.open_claims(&format!("{family}.{}", thread_id()), claims))
 }
 
 fn claim_for_family(claims: &[Claim]) -> Result<()> {
@@ -75,10 +74,10 @@ fn claim_for_family(claims: &[Claim]) -> Result<()> {
 /// In a child: comes before each of the program's own calls. The thread has finished its earlier ones.
 pub fn end_claims_of_thread(call: Syscall) {
     if matches!(call.number, SYS_close | SYS_dup2 | SYS_dup3 | SYS_execve | SYS_execveat | SYS_exit_group)
-        && with_threads(|threads| threads.remove(&thread())).flatten().is_some()
+        && with_threads(|threads| threads.remove(&thread_id())).flatten().is_some()
     {
         // If this fails they stay open, which is safe.
-        let _ = family().and_then(|(mut log, family)| log.end_claims(&format!("{family}.{}", thread())));
+        let _ = family().and_then(|(mut log, family)| log.end_claims(&format!("{family}.{}", thread_id())));
     }
 }
 
@@ -120,10 +119,10 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
 /// The name that `open` would make, which may lie beyond dangling symbolic links.
 fn created(call: Syscall, place: Place, flags: i32) -> Result<Name> {
     let mut name = Name::of(place.directory, call.path(place.argument))?;
-    for _ in (0..super::open::MOST_LINKS).take_while(|_| flags & (O_EXCL | O_NOFOLLOW) == 0) {
+    for _ in (0..MOST_LINKS).take_while(|_| flags & (O_EXCL | O_NOFOLLOW) == 0) {
         let Some(Ok(next)) = name.file.map(|_| rustix::fs::readlink(name.path(), Vec::new())) else { break };
         let next = next.into_bytes();
-        let path = if next.starts_with(b"/") { next } else { super::join(&name.directory.path, &next) };
+        let path = if next.starts_with(b"/") { next } else { join(&name.directory.path, &next) };
         name = Name::of(AT_FDCWD, &path)?;
     }
     Ok(name)
@@ -159,7 +158,7 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
     }
     let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
     let Some(inode) = shareable(fd).filter(|_| is_writable(fd)) else { return Ok(()) };
-    let held = with_threads(|threads| threads.get(&thread())?.get(&inode).cloned());
+    let held = with_threads(|threads| threads.get(&thread_id())?.get(&inode).cloned());
     let held = held.flatten().unwrap_or_default();
     let locate = || Location::of(borrow(fd)).map(|at| at.key());
     let key = match held.first().map_or_else(locate, |it| Ok(it.key)) {
@@ -187,7 +186,7 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
     };
     if !held.iter().any(covers) {
         claim_for_thread(std::slice::from_ref(&claim))?;
-        with_threads(|threads| threads.entry(thread()).or_default().entry(inode).or_default().push(claim));
+        with_threads(|threads| threads.entry(thread_id()).or_default().entry(inode).or_default().push(claim));
     }
     Ok(())
 }

@@ -5,10 +5,9 @@ use super::kernel_locks::*;
 use super::location::Location;
 use super::lock_holders::{self, PATIENCE, STILL_HELD, Vigil};
 use super::lock_records::Strength;
-use crate::script::halt_by;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::{EINTR, F_GETLK, F_OFD_GETLK, SYS_fcntl};
 use regrow_shm::{Board, clock};
+use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
 use std::os::fd::BorrowedFd;
 
 fn halt_for_holder(board: &Board<BorrowedFd>) -> ! {

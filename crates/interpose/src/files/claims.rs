@@ -9,11 +9,13 @@
 use super::file_times::calendar;
 use super::location::Location;
 pub use super::ticks::Tick;
-use super::{join, sleep};
 use crate::Session;
-use crate::syscall::{Syscall, borrow};
 use regrow_nfs::Process;
 use regrow_shm::{clock, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{join, parent};
+use regrow_sys::process::sleep;
+use regrow_sys::{Syscall, borrow};
 pub use regrow_undo::frames::{frame, frames};
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -226,7 +228,7 @@ impl Log {
             if !matches!((&opened, creates), (Err(Errno::ACCESS), _) | (Err(Errno::NOENT), true)) {
                 return opened;
             }
-            for directory in [&self.directory[..], super::parent(&path)] {
+            for directory in [&self.directory[..], parent(&path)] {
                 let _ = creates.then(|| rustix::fs::mkdir(directory, Mode::RWXU));
                 let _ = rustix::fs::chmod(directory, Mode::RWXU);
             }
@@ -240,7 +242,7 @@ impl Log {
 
     pub fn write(&self, file: impl AsFd, bytes: &[u8]) -> Result<()> {
         // A child or a script may run under a `ulimit -f` that is shorter than this file.
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         if rustix::io::write(&file, bytes)? != bytes.len() {
             return Err(Errno::NOSPC);
         }
@@ -323,7 +325,7 @@ impl Log {
         let tick = if is_news { self.tick_after(claims) } else { self.latest_tick() }?;
         let origin = (stage != Stage::Ended).then(|| {
             let process = *self.process.get_or_insert_with(|| {
-                let _lifted = crate::lift_limits();
+                let _lifted = lift_limits();
                 Process::this()
             });
             Origin::here(process, self.subject.path.clone(), self.subject.host.is_some())

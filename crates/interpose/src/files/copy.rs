@@ -5,8 +5,8 @@ use super::table::is_listed;
 use super::turns::{self, Ask};
 use crate::route::{Routed, route};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
+use regrow_sys::{Returned, Syscall, borrow, failure};
 
 /// What a pipe holds.
 const PIECE: usize = 64 << 10;

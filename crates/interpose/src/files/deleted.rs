@@ -7,12 +7,12 @@
 use super::claims::{Action, Claim, Log, frame, frames};
 use super::scratch::Kept;
 use super::table::{File, Found, Kind, State, version};
-use super::{join, parent};
 use crate::Session;
 use crate::outage::patiently;
-use crate::syscall::borrow;
 use libc::{O_ACCMODE, O_APPEND, O_RDONLY, O_WRONLY};
 use regrow_shm::{Board, fd};
+use regrow_sys::borrow;
+use regrow_sys::paths::{join, parent, start_of_last};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, RawFd};
@@ -115,7 +115,7 @@ impl Session<'_> {
         if file.is_final && file.remains.is_some() && !file.is_copy {
             let (written, path) =
                 ([Claim::whole(file.found.at.key(), Action::Write)], file.found.at.path.clone());
-            let name = &path[super::pinned::start_of_last(&path)..];
+            let name = &path[start_of_last(&path)..];
             self.outside.files.table[fd].is_copy =
                 !self.is_claimed(&written, 0) && !self.in_job_directory(|log| log.has_another_removed(name));
         }

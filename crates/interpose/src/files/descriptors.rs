@@ -7,10 +7,11 @@ use super::{copy, in_pieces, locks, refuse};
 use crate::Session;
 use crate::children::pipes::is_copied_to_logs;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::fd;
+use regrow_sys::limits::{lift_if_tight, lift_limits};
+use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
 use rustix::io::{Errno, FdFlags};
 use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
@@ -207,7 +208,7 @@ fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returne
 
 pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
     let result = transfer(fd, |session| {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         action(session)
     });
     Some(result?.unwrap_or_else(|error| error))
@@ -216,7 +217,7 @@ pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned
 /// The same for the calls that a program makes for each block, where lifting its limits would cost as much as the call.
 fn transfer<T>(fd: RawFd, action: impl FnOnce(&mut Session) -> T) -> Option<Result<T, Returned>> {
     turns::enter_under_limits(Ask::Descriptor(fd), |session| {
-        let _lifted = crate::limits::lift_if_tight();
+        let _lifted = lift_if_tight();
         // Another thread may have closed it while this one waited.
         if !is_listed(fd) {
             return Err(failure(EBADF));

@@ -3,11 +3,12 @@
 //! A restore maps files again, and replay reads what they hold by then. So it halts if one has changed since the checkpoint.
 
 use super::location::open_path;
-use super::show;
 use super::table::{Found, Kind, State, Version, version};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::borrow;
+use regrow_sys::borrow;
+use regrow_sys::paths::show;
+use regrow_sys::procfs::path_of;
 use rustix::fs::CWD;
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, AsRawFd};
@@ -40,9 +41,8 @@ impl Session<'_> {
     /// Call once the inherited files are listed. One that has no name, and that only the rank has, is a scratch file.
     pub(crate) fn adopt_early_files(&mut self) {
         self.outside.files.early_mappings.files = mapped().into_iter().map(|path| (path, None)).collect();
-        let is_nameless = |fd| {
-            rustix::fs::fstat(borrow(fd)).is_ok_and(|it| crate::script::is_deleted(&it, &super::path_of(fd)))
-        };
+        let is_nameless =
+            |fd| rustix::fs::fstat(borrow(fd)).is_ok_and(|it| crate::script::is_deleted(&it, &path_of(fd)));
         let table = &self.outside.files.table;
         let written = table
             .select(|it| it.found.kind == Kind::Regular && it.found.flags & libc::O_ACCMODE == libc::O_RDWR);
@@ -89,7 +89,7 @@ impl Session<'_> {
             && self.find_copy_of_input(found).is_some()
             && self
                 .find_or_copy(found, Duration::ZERO)
-                .is_some_and(|it| super::path_of(it.as_raw_fd()) == found.at.path)
+                .is_some_and(|it| path_of(it.as_raw_fd()) == found.at.path)
     }
 
     /// Call before anything that depends on them may leave the rank.

@@ -1,6 +1,7 @@
 //! When a file's time proves that it has not changed. The clock of files moves in steps, of a whole second on Lustre,
 //! and a change within the same step leaves the time as it was. The time must be from [`regrow_undo::identity::status_with_true_times`].
 
+use regrow_sys::process::sleep;
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 
@@ -49,7 +50,7 @@ impl FileTime {
 
     pub fn wait_until_past(self) {
         while !self.is_past() {
-            super::sleep(JIFFY / 4);
+            sleep(JIFFY / 4);
         }
     }
 }

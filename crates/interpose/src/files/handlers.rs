@@ -8,11 +8,11 @@ use super::table::is_listed;
 use super::{concerns_us, flags_of, paths, sync_for_others};
 use crate::fence::{self, Fence};
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::{complaint, others};
 use crate::{Session, children, route};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::{Returned, Syscall, borrow, halt_by};
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -67,7 +67,7 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     fence::raise(Fence::Handler, &why_fenced());
     let announce = |_| log.open_claims(&holder(log.rank, REPORTS.load(SeqCst)), &claims_of_call(call)?);
     if let Err(errno) = patiently(|_| super::nfs::refresh_for(call)).and_then(|()| patiently(announce)) {
-        crate::script::halt_by(&board, &complaint(errno));
+        halt_by(&board, &complaint(errno));
     }
     super::parted::note_handlers_call(call);
     HAS_NEWS.store(true, SeqCst);

@@ -7,11 +7,12 @@ use super::names::Name;
 use super::paths::Place;
 use super::pinned::LOOK_AGAIN;
 use super::table::{Inode, Kind, State, examine};
-use super::{join, parent};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow};
 use libc::{AT_FDCWD, SYS_renameat, SYS_unlink, SYS_unlinkat};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{join, parent, start_of_last};
+use regrow_sys::{Returned, Syscall, borrow};
 use std::os::fd::RawFd;
 
 /// The hidden name of each such file.
@@ -44,7 +45,7 @@ impl Session<'_> {
         self.remember(asked.question, is_last_on_nfs).then_some(())?;
         let (hidden, path) =
             (format!(".regrow-deleted-{}", id.inode).into_bytes(), call.path(place.argument));
-        let to = [&path[..super::pinned::start_of_last(path)], &hidden, b"\0"].concat();
+        let to = [&path[..start_of_last(path)], &hidden, b"\0"].concat();
         let directory = place.directory as usize;
         let args = [directory, call.args[place.argument], directory, to.as_ptr() as usize, 0, 0];
         let places = [1, 3].map(|argument| Place { argument, ..place });
@@ -79,7 +80,7 @@ impl Session<'_> {
         let call = Syscall { number: SYS_unlink, args: [path.as_ptr() as usize, 0, 0, 0, 0, 0] };
         let (place, asked) =
             (Place { directory: AT_FDCWD, argument: 0 }, Asked::plain(Question::about(SYS_unlink, 0)));
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         while self.remove_name(call, place, asked) == LOOK_AGAIN {}
         self.outside.files.hidden.remove(&shown);
     }

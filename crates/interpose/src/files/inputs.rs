@@ -8,9 +8,11 @@ use super::inventory::with_lists;
 use super::location::{THOROUGH, open_path, reopen};
 use super::table::{Found, Kind, State, Version};
 use crate::Session;
-use crate::syscall::borrow;
 use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
 use regrow_shm::{Board, clock, fd};
+use regrow_sys::borrow;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{file_name, parent};
 use regrow_undo::identity::is_hidden;
 use regrow_undo::inputs::{Input, SMALL};
 use regrow_undo::own_disks::Lists;
@@ -39,7 +41,7 @@ pub struct Inputs {
 }
 
 fn job() -> PathBuf {
-    OsStr::from_bytes(super::parent(&Board(borrow(fd::BOARD)).undo())).into()
+    OsStr::from_bytes(parent(&Board(borrow(fd::BOARD)).undo())).into()
 }
 
 fn is_past((seconds, nanoseconds): (i64, u32)) -> bool {
@@ -94,7 +96,7 @@ impl Session<'_> {
         let (files, changed) = (&mut self.outside.files, FileTime::new(now.changed.0, now.changed.1));
         let mut input =
             found.input.filter(|it| it.is_same_version(&now) && !changed.is_coarse()).unwrap_or(now);
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         if now.version.0 <= SMALL {
             input.learn(&job(), file, 0, || false);
         } else if !files.inputs.learnt.contains(&input) && super::require_own_directory().is_ok() {
@@ -116,7 +118,7 @@ impl Session<'_> {
     }
 
     pub(super) fn holds_input(&mut self, file: BorrowedFd, input: &Input) -> bool {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         input.is_in(&job(), file, self.outside.files.claims.rank.into(), is_past)
     }
 
@@ -154,7 +156,7 @@ impl Session<'_> {
         let Some(copy) = self.find_copy_of_input(found) else {
             return found.at.find(patience);
         };
-        let name = found.at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let name = file_name(&found.at.path);
         let is_thorough = !is_read_only || self.in_job_directory(|log| log.has_another_removed(name));
         found.at.find(if is_thorough { THOROUGH } else { BRIEF }).or(Some(copy))
     }

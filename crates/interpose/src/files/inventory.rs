@@ -9,17 +9,17 @@ mod election;
 pub use aliases::with_aliases;
 pub(crate) use election::Election;
 
-use super::change::at;
-use super::location::path_of;
-use super::open::MOST_LINKS;
 use super::own_disk::this_host;
-use super::{Place, flags_of, is_in_system, join, parent, second_place, show};
+use super::{Place, flags_of, is_in_system, second_place};
 use crate::script::{is_a_file, named_file};
-use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::unsynced;
 use libc::*;
 use regrow_shm::Board;
+use regrow_sys::paths::{MOST_LINKS, join, parent, show, start_of_last};
+use regrow_sys::process::{is_command, real_pid, sleep};
+use regrow_sys::procfs::{self, path_of};
+use regrow_sys::{Syscall, at, borrow, halt_by};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
@@ -58,7 +58,7 @@ pub(super) fn with_lists<T>(
     static LISTS: Mutex<Option<Lists>> = Mutex::new(None);
     // The daemon lists the rank's arrival beside its start, which must not wait for a file server.
     while board.group() == 0 && !board.is_dismissed() {
-        super::sleep(Duration::from_millis(2));
+        sleep(Duration::from_millis(2));
     }
     let viewer = viewer(board);
     // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.
@@ -99,7 +99,7 @@ pub(crate) fn counts(path: &[u8]) -> bool {
 fn descend(directory: RawFd, mut path: &[u8], rest: &mut Vec<Vec<u8>>) -> Vec<u8> {
     let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
     loop {
-        let (above, last) = path.split_at(super::pinned::start_of_last(path));
+        let (above, last) = path.split_at(start_of_last(path));
         rest.extend(last.split(|&byte| byte == b'/').next().map(Vec::from));
         match rustix::fs::openat(at(directory), [above, b"."].concat(), flags, mode) {
             Ok(above) => return path_of(std::os::fd::AsRawFd::as_raw_fd(&above)),
@@ -130,10 +130,6 @@ fn named(call: Syscall, place: Place, follows: bool) -> Vec<u8> {
     here
 }
 
-fn is_command(names: &[&str]) -> bool {
-    rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
-}
-
 /// Whether this process may act on finding that its directory is there already, as in `if mkdir lock`.
 fn may_elect_by_mkdir() -> bool {
     let is_lenient = |word: &[u8]| match word {
@@ -141,7 +137,7 @@ fn may_elect_by_mkdir() -> bool {
         [b'-', letters @ ..] => letters.contains(&b'p'),
         _ => false,
     };
-    let line = || crate::script::read(crate::threads::real_pid() as u32, "cmdline");
+    let line = || procfs::read(real_pid() as u32, "cmdline");
     !(is_command(&["cp", "install", "rsync", "tar", "unzip"])
         || is_command(&["mkdir"]) && line().split(|&byte| byte == 0).any(is_lenient))
 }
@@ -430,7 +426,7 @@ pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result
 pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Result<()> {
     let Some(status) = named_file(fd).filter(|_| board.lists_own_disks()) else { return Ok(()) };
     let (path, slot) = (path_of(fd), &LISTED[fd as usize % LISTED.len()]);
-    let writer = (crate::threads::real_pid(), is_beside_rank(board));
+    let writer = (real_pid(), is_beside_rank(board));
     let digest =
         super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here(), writer));
     let may_be_own = |system| is_own_disk(system) || !is_shared(system) && viewer(board).may_be_own(&path);
@@ -465,7 +461,7 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     };
     match crate::outage::patiently(|waited| attempt(waited).inspect_err(await_directory)) {
         Ok(None) => {}
-        Ok(Some(refusal)) => crate::script::halt_by(board, &refusal),
-        Err(errno) => crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}")),
+        Ok(Some(refusal)) => halt_by(board, &refusal),
+        Err(errno) => halt_by(board, &format!("it cannot use the job directory: {errno}")),
     }
 }

@@ -8,11 +8,12 @@
 //! A piece gets its shared name once it is whole and synced. If anything fails, the bytes go in the receipts.
 
 use super::claims::Log;
-use super::{join, parent, sleep};
 use crate::Session;
-use crate::syscall::borrow;
 use regrow_protocol::receipt::Call;
 use regrow_shm::{Board, clock, fd};
+use regrow_sys::borrow;
+use regrow_sys::paths::{join, parent};
+use regrow_sys::process::sleep;
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};

@@ -2,8 +2,8 @@
 
 use super::lock_records::{Lock, Owner, Strength};
 use super::open::open_descriptors;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use std::os::fd::RawFd;
 use std::time::Duration;
 

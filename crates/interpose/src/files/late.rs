@@ -24,16 +24,19 @@ pub use in_flight::MOST_SOUGHT;
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
+use super::flags_of;
 use super::location::{Location, THOROUGH, refresh, reopen};
 use super::scratch::is_mapped_anywhere;
 use super::write::Written;
-use super::{flags_of, join, parent, path_of, show, sleep};
 use crate::Session;
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, borrow};
 use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_fcntl, SYS_pwrite64};
 use regrow_protocol::halt::MAY_BE_WRONG;
 use regrow_shm::{Board, clock, fd};
+use regrow_sys::paths::{join, parent, show};
+use regrow_sys::process::{sleep, thread_id};
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, borrow};
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
 use serde::{Deserialize, Serialize};
@@ -224,7 +227,7 @@ pub fn note_late_call(board: &Board<BorrowedFd>, call: Syscall) {
     if flags.is_some_and(|flags| flags & (O_CREAT | O_TRUNC) == 0) {
         return;
     }
-    let (log, thread) = (helpers_log(board), rustix::thread::gettid().as_raw_nonzero());
+    let (log, thread) = (helpers_log(board), thread_id());
     let name = format!("{}{thread}", helpers_prefix(board)).into_bytes();
     let _ = patiently(|_| log.write(log.open(&name, OFlags::TRUNC)?, &name_in(call)));
     crate::undoing::others::await_any_lease(board);
@@ -254,7 +257,7 @@ impl Session<'_> {
             claims.iter().any(|claim| [it.at.key(), key(&(it.at.id, TIMES))].contains(&claim.key))
         };
         self.outside.files.remade.watched.retain(|it| !is_changed(it));
-        let board = regrow_shm::Board(crate::syscall::borrow(regrow_shm::fd::BOARD));
+        let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
         match super::inventory::Election::of(&board, call) {
             Some(election) => election.hold(&board, self.recorder.cut(), self.outside.files.remade.is_due),
             None => self.execute_write(call, claims),

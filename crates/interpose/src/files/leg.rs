@@ -6,9 +6,10 @@ use super::location::{Location, open_path};
 use super::own_disk::own_host;
 use super::table::{File, Found, Kind, State, examine, inode_of};
 use crate::Session;
-use crate::syscall::Syscall;
 use libc::{SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
 use regrow_shm::Board;
+use regrow_sys::Syscall;
+use regrow_sys::paths::{join, parent, show};
 use regrow_undo::copies::{self, Fates};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
@@ -38,7 +39,7 @@ fn computer() -> Vec<u8> {
 /// Fails as in an outage if another job's directory, or another user's, has taken the place of this job's.
 pub fn require_own_directory() -> rustix::io::Result<()> {
     let Some(board) = Board::lent().or_else(Board::inherited) else { return Ok(()) };
-    check_of_directory(&board)?(super::parent(&board.undo()))
+    check_of_directory(&board)?(parent(&board.undo()))
 }
 
 /// The same for the directory that it is given. It needs no descriptor of the process's.
@@ -46,18 +47,16 @@ pub fn check_of_directory(
     board: &Board<BorrowedFd>,
 ) -> rustix::io::Result<impl Fn(&[u8]) -> rustix::io::Result<()> + Send + Sync + use<>> {
     let (claims, undo, user) = (board.claims(), board.undo(), rustix::fs::fstat(board.0)?.st_uid);
-    let leg = super::parent(&claims).strip_prefix(super::parent(&undo)).unwrap_or_default().to_vec();
+    let leg = parent(&claims).strip_prefix(parent(&undo)).unwrap_or_default().to_vec();
     let (key_digest, id) = (board.key_digest(), format!("\"id\": {},", board.job_id()));
     // To a process that may outlive the job, its directory has then gone for good.
     let errno = if board.is_dismissed() { rustix::io::Errno::NOENT } else { rustix::io::Errno::NOTCONN };
     Ok(move |job: &[u8]| {
         let is_foreign = rustix::fs::stat(job).is_ok_and(|it| it.st_uid != user);
         let head = |leg: &[u8], name: &[u8]| {
-            let (path, mut head) = (super::join(&[job, leg].concat(), name), vec![0; 256]);
+            let (path, mut head) = (join(&[job, leg].concat(), name), vec![0; 256]);
             let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            rustix::io::read(file, &mut head[..])
-                .ok()
-                .map(|len| super::show(head[..len].trim_ascii()).into_owned())
+            rustix::io::read(file, &mut head[..]).ok().map(|len| show(head[..len].trim_ascii()).into_owned())
         };
         // A running job can do without a key that has been deleted or damaged.
         let is_another = || match head(&leg, b"key") {
@@ -145,11 +144,11 @@ impl Session<'_> {
     fn enter_leg(&mut self, board: &Board<impl AsFd>, last_claims: &mut Log) -> Fates {
         let is_resumed = !last_claims.directory.is_empty();
         let (files, spans_hosts) = (&mut self.outside.files, board.spans_hosts());
-        let job = open_path(CWD, super::parent(&board.undo())).ok();
+        let job = open_path(CWD, parent(&board.undo())).ok();
         let leg = Leg {
             only_computer: (!spans_hosts).then(computer),
             computer: computer(),
-            job_len: super::parent(&board.undo()).len(),
+            job_len: parent(&board.undo()).len(),
             is_resumed,
             is_new: is_resumed,
             has_unknown_locks: is_resumed,
@@ -184,7 +183,7 @@ impl Session<'_> {
         }
         // Those claims were moved or copied with the job directory.
         if let Some(within) = last_claims.directory.get(last.job_len..).filter(|_| is_resumed) {
-            last_claims.directory = [super::parent(&board.undo()), within].concat();
+            last_claims.directory = [parent(&board.undo()), within].concat();
         }
         let read_fates = |_: &mut Log| copies::fates(&board.undo(), board.first_cut());
         let fates = is_resumed.then(|| self.in_job_directory(read_fates)).flatten();

@@ -5,8 +5,8 @@
 
 use super::ask::{Asked, Filled};
 use crate::Session;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};
+use regrow_sys::{Returned, Syscall, borrow, buffer};
 
 const CHUNK: usize = 32 << 10;
 

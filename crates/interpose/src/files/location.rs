@@ -5,6 +5,9 @@ use super::claims::{Key, key};
 use super::own_disk::this_host;
 pub use super::reopening::reopen;
 use regrow_shm::{Board, clock};
+use regrow_sys::paths::{file_name, show};
+use regrow_sys::process::sleep;
+use regrow_sys::procfs::path_of;
 pub use regrow_undo::identity::refresh;
 use regrow_undo::identity::{FileId, Generation, is_own_disk, system_of};
 use regrow_undo::outage::{is_outage, wait_out};
@@ -13,7 +16,7 @@ use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsStr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
@@ -72,7 +75,7 @@ impl Location {
             if let found @ Some(_) = self.search(until) {
                 return found;
             }
-            super::sleep(until.saturating_sub(clock()));
+            sleep(until.saturating_sub(clock()));
             allowed *= 2;
         }
     }
@@ -108,14 +111,14 @@ impl Location {
 impl crate::Session<'_> {
     /// Live, for a file that has been found again. With only its inode number to go by, it may be a later file.
     pub(super) fn doubt_unless_identified(&mut self, at: &Location) {
-        let name = at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let name = file_name(&at.path);
         if at.id.generation == Generation::Unknown
             && self.in_job_directory(|log| log.has_another_removed(name))
         {
             crate::doubt::note(&format!(
                 "has opened {} again after the job removed a file of that name, on a file system that cannot tell a \
                  new file from a deleted one",
-                super::show(&at.path)
+                show(&at.path)
             ));
         }
     }
@@ -124,14 +127,6 @@ impl crate::Session<'_> {
 /// A symbolic link is not followed. Closing the result drops no locks.
 pub fn open_path(directory: BorrowedFd, path: &[u8]) -> Result<OwnedFd> {
     rustix::fs::openat(directory, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
-}
-
-pub fn proc_path(fd: RawFd) -> String {
-    if fd == libc::AT_FDCWD { "/proc/self/cwd".into() } else { format!("/proc/self/fd/{fd}") }
-}
-
-pub fn path_of(fd: RawFd) -> Vec<u8> {
-    rustix::fs::readlink(proc_path(fd), Vec::new()).unwrap_or_default().into_bytes()
 }
 
 #[cfg(test)]

@@ -5,15 +5,18 @@
 //! explain that, or the rank had opened that very version before it failed. The job halts instead. If the gap is that
 //! of a stop it gets a doubt, since every resume would halt again.
 
-use super::change::{ATTRIBUTES, TIMES, at};
+use super::change::{ATTRIBUTES, TIMES};
 use super::claims::{Action, Claim, Key, Log, Tick, key};
 use super::file_times::{FileTime, SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, inode_of, time_of, version, version_of};
-use super::{Place, flags_of, second_place, show};
-use crate::syscall::{Syscall, borrow};
+use super::{Place, flags_of, second_place};
 use crate::{Session, doubt};
 use regrow_shm::{Board, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{file_name, show};
+use regrow_sys::process::sleep;
+use regrow_sys::{Syscall, at, borrow, halt_by};
 use regrow_undo::identity::status_with_true_times;
 use regrow_undo::inputs::Input;
 use rustix::fs::{Mode, OFlags, Statx};
@@ -100,7 +103,7 @@ fn changes_to(at: &Location) -> [Claim; 3] {
 
 /// With those go the ones that leave its time of modification.
 fn changes_to_inode(at: &Location) -> Vec<Claim> {
-    let name = at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    let name = file_name(&at.path);
     let others = [key(&name), key(&(at.id, ATTRIBUTES))].map(|it| Claim::whole(it, Action::Write));
     [&changes_to(at)[..], &others].concat()
 }
@@ -245,7 +248,7 @@ pub fn check_for_others(call: Syscall) {
         return;
     }
     let Some(board) = Board::lent().or_else(Board::inherited).filter(Board::has_lock_gaps) else { return };
-    let (mut log, _lifted) = (Log::of_rank(&board), crate::lift_limits());
+    let (mut log, _lifted) = (Log::of_rank(&board), lift_limits());
     log.incarnation = board.incarnation();
     let check = |_| {
         let (bytes, _) = log.read(&name_of_gaps(log.rank), u64::MAX)?.unwrap_or_default();
@@ -256,7 +259,7 @@ pub fn check_for_others(call: Syscall) {
             .map(|gap| gap.end + 3 * SKEW / 2)
             .max()
             .filter(|_| flags.is_some_and(super::open::is_change));
-        super::sleep(end.unwrap_or_default().saturating_sub(calendar()).min(2 * SKEW));
+        sleep(end.unwrap_or_default().saturating_sub(calendar()).min(2 * SKEW));
         for file in named_by(call) {
             if let (Some((gap, at)), _) = find_intruded(&log, &gaps, file.as_fd(), |it| cleared.contains(it))?
             {
@@ -266,10 +269,8 @@ pub fn check_for_others(call: Syscall) {
         Ok(Ok(()))
     };
     match crate::outage::patiently(check) {
-        Ok(Err(reason)) => crate::script::halt_by(&board, &reason),
-        Err(errno) if !board.is_dismissed() => {
-            crate::script::halt_by(&board, &crate::undoing::complaint(errno))
-        }
+        Ok(Err(reason)) => halt_by(&board, &reason),
+        Err(errno) if !board.is_dismissed() => halt_by(&board, &crate::undoing::complaint(errno)),
         _ => {}
     }
 }

@@ -13,9 +13,11 @@
 use super::claims::{Key, Log, key};
 use super::kernel_locks::{Answer, of_no_process, test};
 use super::lock_records::Lock;
-use super::{parent, sleep};
-use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, clock, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{join, parent, show};
+use regrow_sys::process::sleep;
+use regrow_sys::{Syscall, borrow};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::{Errno, Result};
 use rustix::process::{Flock, FlockType, PidfdFlags, Signal};
@@ -43,10 +45,10 @@ fn put_at_holder(file: RawFd) {
 /// The directory, and the number of this leg.
 fn holders(board: &Board<BorrowedFd>) -> (Log, u32) {
     let (claims, undo) = (board.claims(), board.undo());
-    let leg = parent(&claims).strip_prefix(&super::join(parent(&undo), b"legs/")[..]);
+    let leg = parent(&claims).strip_prefix(&join(parent(&undo), b"legs/")[..]);
     let mut log = Log::default();
-    log.directory = super::join(parent(&undo), b"holders");
-    (log, leg.and_then(|leg| super::show(leg).parse().ok()).unwrap_or(0))
+    log.directory = join(parent(&undo), b"holders");
+    (log, leg.and_then(|leg| show(leg).parse().ok()).unwrap_or(0))
 }
 
 /// Call in a rank before the kernel is asked for a lock. The job directory's file system may have none.
@@ -66,7 +68,7 @@ pub fn enlist_reader() -> Result<()> {
 }
 
 fn enlist_as(board: Board<BorrowedFd>, suffix: &str) -> Result<()> {
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let inode = |fd| rustix::fs::fstat(borrow(fd)).map(|it| (it.st_dev, it.st_ino));
     if inode(fd::HOLDER).is_ok_and(|it| Ok(it) != inode(board.0.as_raw_fd())) {
         return Ok(());

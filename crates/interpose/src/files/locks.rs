@@ -15,14 +15,15 @@ use super::location::Location;
 use super::lock_gaps::History;
 use super::lock_holders::{self, Vigil};
 use super::lock_records::{Lock, Owner, Strength};
-use super::sleep;
 use super::table::{File, State};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::clock;
+use regrow_sys::paths::show;
+use regrow_sys::process::sleep;
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use regrow_undo::identity::true_size;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
@@ -635,13 +636,13 @@ impl Session<'_> {
             if refused.is_empty() {
                 return false;
             } else if refused.iter().all(|lock| self.borrow_lock(fd, at.key(), lock)) {
-                self.warn_of_borrowing(&super::show(&at.path));
+                self.warn_of_borrowing(&show(&at.path));
                 return true;
             } else if vigil.is_in_vain() {
                 if self.in_job_directory(|log| lock_holders::is_replaced_one_alive(log)) {
                     self.recorder.halt(format!(
                         "it cannot lock {}: {}",
-                        super::show(&at.path),
+                        show(&at.path),
                         lock_holders::STILL_HELD
                     ));
                 }

@@ -2,13 +2,14 @@
 //! its services. The next machine has others, and so has this one after an update. So an image holds them.
 
 use super::early_mappings::version_at;
-use super::paths::{SSSD, is_within};
+use super::paths::SSSD;
 use super::stand_ins::areas_in;
 use super::table::Version;
 use crate::Outside;
 use libc::{AF_INET, AF_INET6, AF_UNIX};
 use regrow_code::{Client, Found};
 use regrow_snapshot::{Origin, Substitute, Surroundings};
+use regrow_sys::paths::{is_within, parent};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -24,7 +25,7 @@ pub const SURROUNDINGS: Surroundings = Surroundings { origin, is_service };
 /// It may not allocate, as [`regrow_code::Name::in_path`] does.
 fn origin(path: &[u8]) -> Origin {
     let is_digest = |part: &[u8]| part.get(32) == Some(&b'.') && part[..32].iter().all(u8::is_ascii_hexdigit);
-    if super::parent(path).split(|&byte| byte == b'/').any(is_digest) {
+    if parent(path).split(|&byte| byte == b'/').any(is_digest) {
         Origin::Kept
     } else if super::is_in_system(path) || is_within(path, &CHANGING) {
         Origin::Machine

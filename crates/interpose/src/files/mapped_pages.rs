@@ -3,8 +3,8 @@
 use super::file_times::FileTime;
 use super::location::Location;
 use super::table::{Inode, examine, inode_of};
-use crate::syscall::{Syscall, buffer};
 use libc::*;
+use regrow_sys::{Syscall, buffer};
 use regrow_undo::identity::status_with_true_times;
 use rustix::fs::{CWD, Mode, OFlags};
 use std::os::fd::AsFd;

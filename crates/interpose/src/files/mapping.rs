@@ -11,21 +11,23 @@
 //! A capture only looks. A successor alone puts another file behind a mapping, and always by [`exchange`].
 
 use super::claims::{Action, Claim, Log, Tick};
-use super::location::{THOROUGH, path_of, reopen};
+use super::location::{THOROUGH, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
 use super::semaphores;
 use super::stand_ins::{self, areas_in};
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::turns::{self, Ask};
-use super::{Files, MOST_RECORDED, show};
+use super::{Files, MOST_RECORDED};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
 use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_snapshot::{Replacement, STAND_IN, SharedMemory, Substitute};
+use regrow_sys::paths::show;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use regrow_undo::copies::{Fate, Fates};
 use regrow_undo::identity::FileId;
 use rustix::fs::{MemfdFlags, Mode, OFlags};

@@ -91,7 +91,7 @@ pub use kernel_locks::{is_lock_call, locks_shown_by};
 pub use late::{end_helpers_change, note_helpers_change, note_late_call, note_unseen_reads};
 pub use leg::{await_resumed_ranks, check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
-pub use location::{path_of, reopen};
+pub use location::reopen;
 pub use mapping::has_file;
 pub use mapping::{before_remapping, shared_file_at};
 pub use open::{flags_of, is_change as opens_for_change, open_descriptors, without_openat2};
@@ -103,11 +103,10 @@ pub use scratch::Kept;
 pub use script_locks::{ProcessLocks, doubt_lock};
 pub use table::Found;
 
-use crate::syscall::Returned;
 use crate::threads::{self, Patience};
+use regrow_sys::{Returned, failure};
 use rustix::io::Errno;
 use std::os::fd::RawFd;
-use std::time::Duration;
 use table::{State, Table};
 
 /// The most bytes in one receipt.
@@ -270,27 +269,5 @@ pub fn refuse(call: &'static str, errno: Errno) -> Option<Returned> {
             )
         });
     });
-    Some(crate::syscall::failure(errno.raw_os_error()))
-}
-
-fn sleep(time: Duration) {
-    let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
-}
-
-pub fn show(path: &[u8]) -> std::borrow::Cow<'_, str> {
-    String::from_utf8_lossy(path)
-}
-
-pub fn parent(path: &[u8]) -> &[u8] {
-    &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0).max(1).min(path.len())]
-}
-
-fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
-    [directory.strip_suffix(b"/").unwrap_or(directory), b"/", name].concat()
-}
-
-/// What `path` is called once `from` has been renamed to `to`, if that changes it.
-fn moved(path: &[u8], from: &[u8], to: &[u8]) -> Option<Vec<u8>> {
-    let rest = path.strip_prefix(from).filter(|rest| matches!(rest, [] | [b'/', ..]))?;
-    Some([to, rest].concat())
+    Some(failure(errno.raw_os_error()))
 }

@@ -1,18 +1,18 @@
 //! Calls that make, move or remove a name. Whether one was made shows in which file each name stands for.
 
 use super::ask::Asked;
-use super::change::{Intent, at};
+use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Tick, key};
 use super::file_times::{FileTime, calendar};
 use super::late::effects;
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::table::{Inode, State, examine, inode_of};
-use super::{join, moved, show};
 use crate::Session;
 use crate::outage::is_outage;
-use crate::syscall::{Returned, Syscall};
 use libc::*;
+use regrow_sys::paths::{join, moved, show, start_of_last};
+use regrow_sys::{Returned, Syscall, at};
 use regrow_undo::identity::{FileId, status_with_true_times};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Result;
@@ -45,7 +45,7 @@ impl Name {
         while let [rest @ .., b'/'] = path {
             path = rest;
         }
-        let (above, last) = path.split_at(super::pinned::start_of_last(path));
+        let (above, last) = path.split_at(start_of_last(path));
         let opened = rustix::fs::openat(
             at(directory),
             [above, b"."].concat(),

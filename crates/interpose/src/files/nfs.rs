@@ -1,16 +1,18 @@
 //! On NFS the server answers every call of the job's, so that it does not matter which machine makes it (`regrow_nfs`).
 
-use super::change::at;
 use super::location::open_path;
 use super::table::{File, Found, Kind, State};
-use super::{Place, second_place, show};
+use super::{Place, second_place};
 use crate::Session;
 use crate::outage::is_outage;
 use crate::route::place_of;
-use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use libc::*;
 use regrow_nfs::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, is_regular, refresh_at};
 use regrow_shm::{Board, clock};
+use regrow_sys::paths::{parent, show};
+use regrow_sys::process::sleep;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, at, borrow, buffer, failure, returned};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
@@ -32,13 +34,12 @@ pub fn is_deleted_on_server(fd: RawFd) -> bool {
     let is_stale = || refresh_at(at(fd), b"") == Err(Errno::STALE);
     // A stale file cannot be asked for its kind of file system, so that is learnt from the nearest directory.
     let is_served = |path: Vec<u8>| {
-        let mut upwards = std::iter::successors(Some(&path[..]), |it| {
-            Some(super::parent(it)).filter(|up| up.len() < it.len())
-        });
+        let mut upwards =
+            std::iter::successors(Some(&path[..]), |it| Some(parent(it)).filter(|up| up.len() < it.len()));
         let nearest = upwards.find(|it| !matches!(refresh_at(CWD, it), Err(Errno::NOENT | Errno::NOTDIR)));
         nearest.is_some_and(|it| refresh_at(CWD, it).is_ok() && regrow_nfs::is_at(CWD, it))
     };
-    is_stale() && is_served(super::path_of(fd)) && is_stale()
+    is_stale() && is_served(path_of(fd)) && is_stale()
 }
 
 /// Comes before a live call by any process of the job.
@@ -84,7 +85,7 @@ pub fn note_stores(call: Syscall) {
         let _ = mark_of_stores(file)
             .and_then(|mark| rustix::fs::mknodat(CWD, mark, FileType::RegularFile, Mode::RUSR, 0));
         if let Ok(status) = rustix::fs::fstat(file) {
-            super::parted::note_mapping(&super::path_of(call.int(4)), status.st_ino);
+            super::parted::note_mapping(&path_of(call.int(4)), status.st_ino);
         }
     }
 }
@@ -127,7 +128,7 @@ pub fn answer_for_others(call: Syscall) -> Option<Returned> {
     let parts = match is_vectored {
         true => Vec::from_iter(super::parts(call)),
         // SAFETY: the kernel would fill this buffer.
-        false => vec![unsafe { crate::syscall::buffer(call.args[1], call.args[2].min(i32::MAX as usize)) }],
+        false => vec![unsafe { buffer(call.args[1], call.args[2].min(i32::MAX as usize)) }],
     };
     // The kernel may zero bytes beyond the count.
     let mut own = vec![0; parts.iter().map(|it| it.len()).sum::<usize>().min(i32::MAX as usize)];
@@ -189,7 +190,7 @@ pub(super) fn open_despite_creation(call: Syscall) -> Returned {
     }
     let end = clock() + LONGEST_CREATION;
     while is_being_created() && clock() < end {
-        super::sleep(Duration::from_millis(5));
+        sleep(Duration::from_millis(5));
     }
     call.execute()
 }

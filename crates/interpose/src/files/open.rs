@@ -1,7 +1,7 @@
 //! Opening a file. Replay gets a placeholder with the same number, since by then the file may be gone.
 
 use super::ask::Asked;
-use super::change::{Edit, Intent, at};
+use super::change::{Edit, Intent};
 use super::claims::{Action, Claim};
 use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
@@ -10,19 +10,18 @@ use super::nfs::{only_outage, open_despite_creation, with_flags_for_nfs};
 use super::paths::Place;
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
-use super::{join, parent, show};
 use crate::Session;
 use crate::children::pipes;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
+use regrow_sys::paths::{MOST_LINKS, file_name, join, parent, show};
+use regrow_sys::process::{real_pid, sleep, thread_id};
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, at, borrow, failure};
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, FdFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
-
-/// The kernel's limit on a chain of symbolic links.
-pub(super) const MOST_LINKS: usize = 40;
 
 /// `None` if the call does not open anything.
 pub fn flags_of(call: Syscall, place: Place) -> Option<i32> {
@@ -67,8 +66,8 @@ fn share_description(one: BorrowedFd, other: BorrowedFd) -> bool {
 
 /// The file at `fd`, if it is a pipe that the process was started with. Any path may lead there, by way of `/dev/stdout`.
 fn inherited_pipe(fd: RawFd) -> Option<Found> {
-    let name = Some(super::path_of(fd)).filter(|name| name.starts_with(b"pipe:"))?;
-    let is_same = |&other: &RawFd| other != fd && super::path_of(other) == name;
+    let name = Some(path_of(fd)).filter(|name| name.starts_with(b"pipe:"))?;
+    let is_same = |&other: &RawFd| other != fd && path_of(other) == name;
     let other = regrow_shm::fd::OUTPUTS.into_iter().chain(open_descriptors().ok()?).find(is_same)?;
     (!pipes::is_ranks_own(other) || pipes::is_input(other)).then_some(Found {
         kind: Kind::Pipe(other),
@@ -93,7 +92,7 @@ pub(super) fn leads_to_tee(call: Syscall, place: Place) -> bool {
         let Ok(target) = rustix::fs::readlinkat(at(place.directory), &path[..], Vec::new()) else { break };
         let target = target.into_bytes();
         if target.starts_with(b"pipe:") {
-            let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+            let name = file_name(&path);
             return show(name).parse().is_ok_and(pipes::is_copied_to_logs);
         }
         path = if target.starts_with(b"/") || !path.contains(&b'/') {
@@ -322,7 +321,7 @@ impl Session<'_> {
                 && let Ok(next) = rustix::fs::readlink(name.path(), Vec::new())
             {
                 let next = next.into_bytes();
-                last = if next.starts_with(b"/") { next } else { super::join(parent(&name.path()), &next) };
+                last = if next.starts_with(b"/") { next } else { join(parent(&name.path()), &next) };
                 (name, links) = (self.look_up(AT_FDCWD, &last), links + 1);
             }
             // What the kernel refuses to follow is not followed for it.
@@ -404,7 +403,7 @@ impl Session<'_> {
 
     /// `None` for a pipe, a socket, or a device with a state of its own.
     fn describe(&mut self, file: BorrowedFd) -> Option<(Found, Inode)> {
-        let path = super::path_of(file.as_raw_fd());
+        let path = path_of(file.as_raw_fd());
         let doing = format!("identify {}", show(&path));
         let status =
             self.despite_outage(&doing, || regrow_undo::identity::status_with_true_times(file)).ok()?;
@@ -424,8 +423,8 @@ impl Session<'_> {
             S_IFCHR if status.stx_rdev_major == 1 => Kind::Generated,
             _ => return None,
         };
-        let own = format!("/proc/{}/", crate::threads::real_pid());
-        let own_thread = format!("{own}task/{}/", rustix::thread::gettid().as_raw_nonzero());
+        let own = format!("/proc/{}/", real_pid());
+        let own_thread = format!("{own}task/{}/", thread_id());
         let at = match (kind, path.strip_prefix(own.as_bytes())) {
             _ if let Some(rest) = path.strip_prefix(own_thread.as_bytes()) => {
                 Location { path: [b"/proc/thread-self/", rest].concat(), ..Location::default() }
@@ -479,7 +478,7 @@ impl Session<'_> {
                 let _ = placed.into_raw_fd();
                 return;
             }
-            super::sleep(std::time::Duration::from_millis(5));
+            sleep(std::time::Duration::from_millis(5));
         }
         self.diverge(&format!("descriptor {fd} is in use, and was not the first time"));
     }

@@ -9,6 +9,7 @@ use super::claims::{Kept, Log};
 use super::mapped_words::{BusyWords, MappedWords};
 use super::write::Progress;
 use crate::Session;
+use regrow_sys::limits::lift_limits;
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, RawFd};
@@ -103,7 +104,7 @@ impl Session<'_> {
         self.recorder.await_lease();
         let super::Files { run, claims: log, .. } = &mut self.outside.files;
         let map = || {
-            let (_lifted, name) = (crate::lift_limits(), log.name_of_overwrites(log.incarnation));
+            let (_lifted, name) = (lift_limits(), log.name_of_overwrites(log.incarnation));
             MappedWords::of(log.open_despite_umask(name.as_bytes(), OFlags::RDWR).ok()?.as_fd(), 0)
         };
         if !run.overwrites.in_file.store(write, map) && log.note_overwrite(write).is_err() {

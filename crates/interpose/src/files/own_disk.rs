@@ -1,12 +1,14 @@
 //! What a rank itself knows of its computer's own disk, beside the [lists](super::inventory).
 
+use super::Files;
 use super::inventory::{self, SHARE, with_lists};
 use super::location::open_path;
 use super::table::{Found, Kind, State, Version, version};
-use super::{Files, show};
 use crate::Session;
-use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
+use regrow_sys::paths::show;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Syscall, borrow};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -181,7 +183,7 @@ impl Session<'_> {
     pub(crate) fn list_before_change(&mut self, fd: RawFd) {
         let table = &self.outside.files.table;
         if !table.contains(fd) || table[fd].found.at.host.is_some() {
-            self.drop_outdated_copies(|| vec![super::path_of(fd)]);
+            self.drop_outdated_copies(|| vec![path_of(fd)]);
             let cut = self.recorder.cut();
             self.in_job_directory(|_| inventory::list_written(&board(), cut, fd));
         }

@@ -5,12 +5,13 @@
 use super::ask::{Asked, Filled};
 use super::table::is_listed;
 use super::turns::{self, Ask};
-use super::{open, refuse, show};
+use super::{open, refuse};
 use crate::children::pipes;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use libc::*;
+use regrow_sys::paths::{components, is_within, show};
+use regrow_sys::{Returned, Syscall, buffer};
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
@@ -48,19 +49,6 @@ const ACCELERATORS: [&[u8]; 4] = [b"/dev/nvidia", b"/dev/dri/", b"/dev/kfd", b"/
 pub struct Place {
     pub directory: RawFd,
     pub argument: usize,
-}
-
-pub(super) fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
-    path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, [] | b"."))
-}
-
-/// Whether `path` is one of `places`, or lies in one, however it is spelt.
-pub(super) fn is_within(path: &[u8], places: &[&[u8]]) -> bool {
-    let is_in = |place: &&[u8]| {
-        let mut parts = components(path);
-        components(place).all(|part| parts.next() == Some(part))
-    };
-    path.starts_with(b"/") && places.iter().any(is_in)
 }
 
 pub fn is_in_system(path: &[u8]) -> bool {
@@ -197,7 +185,7 @@ pub(super) fn attribute(call: Syscall) -> Vec<u8> {
     const LONGEST: usize = 64 << 10;
     let len = if call.args[3] <= LONGEST { call.args[3] } else { 0 };
     // SAFETY: the kernel would read this buffer.
-    [call.path(1), unsafe { crate::syscall::buffer(call.args[2], len) }].concat()
+    [call.path(1), unsafe { buffer(call.args[2], len) }].concat()
 }
 
 pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {

@@ -4,8 +4,10 @@
 
 use super::flags_of;
 use super::names::Name;
-use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::start_of_last;
+use regrow_sys::{Returned, Syscall, failure};
 use regrow_undo::identity::FileId;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 
@@ -19,12 +21,6 @@ pub struct Pinned {
     _file: Option<(OwnedFd, Vec<u8>)>,
     /// Why a directory could not be opened. The call has no descriptor for it, and so is sure to fail.
     pub failure: Option<Returned>,
-}
-
-/// Where the last part of a path starts. Slashes at the end belong to it.
-pub fn start_of_last(path: &[u8]) -> usize {
-    let len = path.iter().rposition(|&byte| byte != b'/').unwrap_or(0);
-    path[..len].iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1)
 }
 
 /// The form of the call in which a directory comes before each path, and the arguments whose names it changes.
@@ -69,7 +65,7 @@ impl Pinned {
     /// `None` if the call cannot change a name.
     pub fn of(call: Syscall) -> Option<Pinned> {
         let (call, arguments) = with_directories(call)?;
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         let mut pinned = Pinned { call, directories: Vec::new(), _file: None, failure: None };
         for &argument in arguments {
             let path = Some(call.path(argument)).filter(|path| path.len() < PATH_MAX as usize)?;
@@ -94,7 +90,7 @@ impl Pinned {
             SYS_truncate => (AT_FDCWD as usize, 0, 0, call),
             _ => return None,
         };
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         Some(pin(from, call.path(argument), flags & O_NOFOLLOW).map(|file| {
             let path = format!("/proc/thread-self/fd/{}\0", file.as_raw_fd()).into_bytes();
             let call = call.with(argument, path.as_ptr() as usize);

@@ -2,14 +2,17 @@
 
 use super::MOST_RECORDED;
 use super::kept_reads::Piece;
-use super::location::{THOROUGH, path_of, reopen};
+use super::location::{THOROUGH, reopen};
 use super::read_ahead::AHEAD;
 use super::table::{Kind, State};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, returned};
 use libc::{ESTALE, O_DIRECT, SYS_read};
 use regrow_protocol::rank::Recalled;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, borrow, failure, returned};
 use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -230,7 +233,7 @@ impl Session<'_> {
 
     fn replay_read(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, answer: &Answer) {
         let (len, inode) = (answer.result.max(0) as usize, self.outside.files.table[fd].found.shown);
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         let bytes = match answer.source {
             Source::Receipt => return,
             Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
@@ -245,7 +248,7 @@ impl Session<'_> {
                     self.recorder.halt(format!(
                     "{} is not what it was when the rank read it. It was protected against writing, so its \
                      contents were not recorded",
-                    super::show(&self.outside.files.table[fd].found.at.path)
+                    show(&self.outside.files.table[fd].found.at.path)
                 ))
                 }),
             Source::Kept(piece) => self
@@ -294,7 +297,7 @@ impl Session<'_> {
                 if is_scratch { session.sync(fd) } else { session.sync_run(fd) }
             }
             let mut result = read(session);
-            if result == crate::syscall::failure(ESTALE) {
+            if result == failure(ESTALE) {
                 session.replace_stale_input(fd);
                 result = read(session);
             }

@@ -4,11 +4,11 @@
 //! [apart](with_own) from the program's descriptors. After any other opening the locks are renewed before the program goes on.
 
 use super::kernel_locks::set;
-use super::location::proc_path;
 use super::lock_records::Owner;
 use super::table::{File, State};
 use crate::Session;
-use crate::syscall::failure;
+use regrow_sys::failure;
+use regrow_sys::procfs::proc_path;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Result;
 use std::os::fd::{OwnedFd, RawFd};

@@ -5,17 +5,20 @@
 //! which a successor cannot find.
 
 use super::ask::Asked;
-use super::change::{Intent, at};
+use super::change::Intent;
 use super::claims::{Action, Claim, Tick, key};
 use super::descriptors::replace_descriptor;
-use super::location::{Location, THOROUGH, proc_path, reopen};
+use super::location::{Location, THOROUGH, reopen};
 use super::names::{Effect, Name};
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of, version};
-use super::{Files, MOST_RECORDED, parent};
+use super::{Files, MOST_RECORDED};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
+use regrow_sys::paths::{parent, show};
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::proc_path;
+use regrow_sys::{Returned, Syscall, at, borrow, failure};
 use regrow_undo::identity::FileId;
 use rustix::fs::{
     AtFlags, CWD, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom, StatxFlags, Timespec, Timestamps, XattrFlags,
@@ -415,7 +418,7 @@ fn list(path: &std::path::Path) -> impl Iterator<Item = std::path::PathBuf> + us
 /// Some file systems show another device there, so only the number is compared.
 fn has_mapped(process: &std::path::Path, inode: Inode) -> bool {
     let (number, maps) = (inode.1.to_string(), std::fs::read(process.join("maps")).unwrap_or_default());
-    super::show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number))
+    show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number))
 }
 
 /// By any process that this user may inspect.
@@ -425,7 +428,7 @@ pub(super) fn is_mapped_anywhere(inode: Inode) -> bool {
 
 /// Looks at the descriptors of every process that this user may inspect.
 pub(super) fn is_open_elsewhere(inode: Inode) -> bool {
-    let own = crate::threads::real_pid().to_string();
+    let own = real_pid().to_string();
     let is_other = |path: &std::path::PathBuf| {
         path.file_name()
             .is_some_and(|name| name.as_bytes()[0].is_ascii_digit() && name.as_bytes() != own.as_bytes())

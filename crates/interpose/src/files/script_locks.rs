@@ -11,6 +11,8 @@ use super::lock_records::{Lock, Owner, Strength, script_holder};
 use super::table::Found;
 use crate::Session;
 use regrow_shm::Board;
+use regrow_sys::borrow;
+use regrow_sys::paths::show;
 use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
@@ -68,7 +70,7 @@ pub fn doubt_lock(name: &str) {
 impl super::Files {
     pub fn locked_by_script(&self) -> Option<String> {
         let file = self.script_files.iter().find(|it| !it.locks.is_empty())?;
-        Some(super::show(&file.found.at.path).into_owned())
+        Some(show(&file.found.at.path).into_owned())
     }
 }
 
@@ -178,7 +180,7 @@ impl Session<'_> {
         for (file, opened) in
             files.iter().zip(reopened.as_deref_mut().unwrap_or_default()).filter(|it| !it.0.locks.is_empty())
         {
-            let doing = format!("holding a lock on {} for its script", super::show(&file.found.at.path));
+            let doing = format!("holding a lock on {} for its script", show(&file.found.at.path));
             self.require_logs_of_all(file.found.at.host.is_none(), &doing);
             let Some(opened) = opened else {
                 self.recorder.halt(format!("it failed while {doing}, and that cannot be opened again"))
@@ -187,9 +189,9 @@ impl Session<'_> {
             let table = &self.outside.files.table;
             let own = table.descriptors().find(|&fd| Some(table.description(fd)) == file.own);
             let own = own.filter(|&fd| file.is_covered || !locks_shown_by("self", fd).is_empty());
-            match own.and_then(|fd| rustix::io::fcntl_dupfd_cloexec(crate::syscall::borrow(fd), 3).ok()) {
+            match own.and_then(|fd| rustix::io::fcntl_dupfd_cloexec(borrow(fd), 3).ok()) {
                 Some(own) if file.locks.iter().all(|it| it.0 == of_descriptions) => *opened = own,
-                _ => doubt_lock(&super::show(&file.found.at.path)),
+                _ => doubt_lock(&show(&file.found.at.path)),
             }
             let (at, locks) = (&file.found.at, file.locks.iter().filter(|it| it.0 == of_descriptions));
             if self.retake_or_halt(

@@ -4,6 +4,7 @@
 //! the job if it is touched. When the last name has gone, a receipt says whether no other process has the semaphore.
 //! If so it is the rank's *own* from there on, and is treated as memory. It stays a shared mapping, for a child of `fork`.
 
+use super::Files;
 use super::kernel_locks::{set, test};
 use super::lock_records::{Lock, Owner, Strength};
 use super::mapped_pages::PAGE;
@@ -11,12 +12,15 @@ use super::mapping::Mapping;
 use super::names::Name;
 use super::scratch::lease;
 use super::table::{Inode, examine};
-use super::{Files, show};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Syscall, borrow, buffer};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Syscall, borrow, buffer, halt_by};
 use regrow_undo::identity::FileId;
 use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeMap;
@@ -95,7 +99,7 @@ pub fn contents_if_semaphore(mapping: &Mapping, fd: RawFd) -> Option<Contents> {
 }
 
 extern "C" fn halt_for_use(_: c_int) {
-    crate::script::halt_by(
+    halt_by(
         &Board(borrow(fd::BOARD)),
         "it used a semaphore through a shared mapping, which cannot be replayed",
     )
@@ -106,11 +110,6 @@ pub fn before_action(call: Syscall) {
     if call.int(0) == SIGSEGV && IS_TRAPPING.load(Relaxed) && !crate::threads::is_inside() {
         halt_for_use(SIGSEGV);
     }
-}
-
-/// Those that no thread may begin to block now.
-pub fn signals_of_trap() -> u64 {
-    u64::from(IS_TRAPPING.load(Relaxed)) << (SIGSEGV - 1)
 }
 
 /// The kernel would then kill the rank in place of running the trap, and the program would be blamed.
@@ -149,6 +148,7 @@ impl Files {
             halt_for_use(SIGSEGV);
         }
         if IS_TRAPPING.swap(is_needed, Relaxed) != is_needed {
+            regrow_sys::masks::set_trap(SIGSEGV, is_needed);
             let handler = halt_for_use as *const () as usize;
             // It never returns.
             let action = if is_needed { [handler, SA_RESTORER, handler, 0] } else { self.semaphores.action };
@@ -174,7 +174,7 @@ fn open_directory() -> Option<OwnedFd> {
 pub fn list_opening(call: Syscall) -> Option<OwnedFd> {
     let place = crate::route::place_of(call).filter(|&place| super::flags_of(call, place).is_some())?;
     let (path, _lifted) =
-        (Some(call.path(place.argument)).filter(|path| path.starts_with(PREFIX))?, crate::lift_limits());
+        (Some(call.path(place.argument)).filter(|path| path.starts_with(PREFIX))?, lift_limits());
     open_directory().inspect(|directory| _ = set(directory.as_raw_fd(), &lock_of(path, Strength::Shared)))
 }
 
@@ -184,9 +184,8 @@ fn may_be_opened(path: &[u8], own: RawFd) -> bool {
         .is_none_or(|it| test(it.as_raw_fd(), &lock_of(path, Strength::Exclusive)) != Ok(None));
     let list =
         |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let (name, own) =
-        (super::path_of(own), PathBuf::from(format!("/proc/{}/fd/{own}", crate::threads::real_pid())));
-    let processes = other_processes().chain([crate::threads::real_pid()]);
+    let (name, own) = (path_of(own), PathBuf::from(format!("/proc/{}/fd/{own}", real_pid())));
+    let processes = other_processes().chain([real_pid()]);
     let mut links = processes.flat_map(|pid| list(format!("/proc/{pid}/fd").into()));
     is_listed
         || links.any(|link| {
@@ -196,9 +195,7 @@ fn may_be_opened(path: &[u8], own: RawFd) -> bool {
 
 fn other_processes() -> impl Iterator<Item = i32> {
     let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-    entries
-        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
-        .filter(|&pid| pid != crate::threads::real_pid())
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(|&pid| pid != real_pid())
 }
 
 /// What a semaphore without a name holds, if that is as it was mapped and no other process has it. A thread that has

@@ -8,9 +8,10 @@
 use super::turns::{self, Ask};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use crate::threads::{self, Patience};
 use libc::*;
+use regrow_sys::paths::show;
+use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -123,7 +124,7 @@ impl Session<'_> {
     fn refuse_socket(&mut self, is_needed: impl Fn(&Replayed) -> bool) {
         if let Some(socket) = self.outside.files.sockets.iter().find(|it| it.is_unreachable && is_needed(it))
         {
-            let what = format!("the socket {}", super::show(&socket.path));
+            let what = format!("the socket {}", show(&socket.path));
             self.recorder
                 .halt(format!("it used {}, and what passed through that was not recorded", what.trim_end()));
         }

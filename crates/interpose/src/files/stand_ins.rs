@@ -3,10 +3,11 @@
 //! A restored one has only what the capture could see. It lacks the file's bytes beneath pages that the program had stored
 //! into, and those beyond the mapping. A call that would uncover either halts the job.
 
-use super::show;
-use crate::syscall::Syscall;
 use libc::{MAP_FIXED, MAP_PRIVATE, MAP_SHARED, MREMAP_DONTUNMAP, SYS_madvise, SYS_mmap, SYS_mremap};
 use regrow_snapshot::{STAND_IN, has_private_pages};
+use regrow_sys::paths::show;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Syscall, procfs};
 use std::ops::Range;
 use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
 
@@ -41,7 +42,7 @@ pub fn areas_in(range: Range<usize>) -> Vec<Area> {
             name: it.name.into(),
         }
     };
-    let maps = crate::script::read(crate::threads::real_pid() as u32, "maps");
+    let maps = procfs::read(real_pid() as u32, "maps");
     let all = maps.split(|&byte| byte == b'\n').flat_map(regrow_snapshot::Area::parse);
     all.filter(|it| it.inode != 0).map(describe).filter(|it| overlap(&it.addresses(), &range)).collect()
 }

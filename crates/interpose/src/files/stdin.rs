@@ -6,15 +6,16 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::turns::{self, Ask};
-use super::{MOST_RECORDED, parts, sleep};
+use super::{MOST_RECORDED, parts};
 use crate::Session;
 use crate::children::{exchange, pipes};
 use crate::fence::{self, Fence};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::{Board, Want, fd};
+use regrow_sys::process::{real_pid, sleep, thread_id};
+use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -142,7 +143,7 @@ impl HeldSignals {
         let wait = [&raw const set as usize, &raw mut info as usize, &raw const nap as usize, 8];
         let signal @ 1.. = Self::execute(SYS_rt_sigtimedwait, wait) else { return false };
         Self::execute(SYS_rt_sigaction, [signal as usize, 0, &raw mut action as usize, 8]);
-        let (process, thread) = (threads::real_pid(), rustix::thread::gettid().as_raw_nonzero().get());
+        let (process, thread) = (real_pid(), thread_id());
         Self::execute(SYS_rt_tgsigqueueinfo, [process as usize, thread as usize, signal as usize, wait[1]]);
         exchange::mask_signals(SIG_SETMASK, exchange::mask_signals(SIG_SETMASK, self.0));
         let [handler, flags, ..] = action;

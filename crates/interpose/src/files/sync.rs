@@ -5,10 +5,10 @@
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
 use super::table::{Kind, State, Version, time_of, version};
-use super::{moved, parent, show};
 use crate::Session;
 use crate::outage::is_outage;
-use crate::syscall::{Returned, borrow};
+use regrow_sys::paths::{moved, parent, show};
+use regrow_sys::{Returned, borrow};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;

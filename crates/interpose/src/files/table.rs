@@ -11,6 +11,7 @@ use super::scratch::Attributes;
 use super::write::Written;
 use devices::{Device, Devices};
 use numbers::{Numbers, Sighting};
+use regrow_sys::paths::show;
 use regrow_undo::identity::{is_hidden, status_with_true_times};
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -182,7 +183,7 @@ impl File {
     }
 
     pub fn name(&self) -> String {
-        super::show(&self.found.at.path).into_owned()
+        show(&self.found.at.path).into_owned()
     }
 }
 

@@ -21,18 +21,21 @@ pub use following::{
 pub use present::{asks_the_time_or_after_others, is_steady};
 
 use super::claims::{Key, key};
-use super::location::{Location, open_path, path_of};
+use super::location::{Location, open_path};
 use super::names::unless_absent;
-use super::{Place, change, flags_of, is_lock_call, show};
+use super::{Place, flags_of, is_lock_call};
 use crate::Session;
 use crate::fence::{self, Fence};
 use crate::script::{is_a_file, may_change};
-use crate::syscall::{Syscall, borrow, buffer};
-use crate::threads::real_pid;
 use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::others::{await_any_lease, has_descendants, own_family};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::process::{command_name, real_pid};
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Syscall, borrow, buffer, end_incarnation};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -45,7 +48,7 @@ const PIPEFS_MAGIC: i64 = 0x5049_5045;
 /// If it `is_repeat`, a predecessor may have had it, and the caller must hold a lease. The result says whether that one had
 /// a change under way.
 pub fn begin(board: &Board<BorrowedFd>, family: u64, id: Key, is_repeat: bool) -> Result<bool> {
-    let (tape, _lifted) = (Tape(board), crate::lift_limits());
+    let (tape, _lifted) = (Tape(board), lift_limits());
     let _turn = tape.await_turn()?;
     tape.clear(id)?;
     let is_in_doubt = is_repeat && tape.load()?;
@@ -65,7 +68,7 @@ pub fn halt_for_difference(board: &Board<BorrowedFd>) -> ! {
         "a command that a failure had cut short did not do the same when it was run again. The first time it had {}",
         Tape(board).next_deed()
     ));
-    crate::script::end_incarnation(board)
+    end_incarnation(board)
 }
 
 /// In a child that [is repeating](is_repeating).
@@ -74,15 +77,15 @@ pub fn halt_for_look() -> ! {
     board.complain(&format!(
         "a command that a failure had cut short cannot be run again, since `{}` looks at other processes, at the date or \
          through /proc in a way that is not recorded. After that it had {}",
-        rustix::thread::name().unwrap_or_default().to_string_lossy(),
+        command_name(),
         Tape(&board).next_deed()
     ));
-    crate::script::end_incarnation(&board)
+    end_incarnation(&board)
 }
 
 /// Ends the trail. `await_needless` returns once no successor can want it.
 pub fn discard(board: &Board<BorrowedFd>, await_needless: impl FnOnce()) {
-    let (tape, _lifted) = (Tape(board), crate::lift_limits());
+    let (tape, _lifted) = (Tape(board), lift_limits());
     let _turn = tape.await_turn();
     if tape.get(Word::HasFile) != 0 {
         await_needless();
@@ -180,7 +183,7 @@ fn is_channel(file: BorrowedFd) -> bool {
 }
 
 fn judge_path(call: Syscall, place: Place) -> Result<Option<String>> {
-    let (directory, path) = (change::at(place.directory), call.path(place.argument));
+    let (directory, path) = (regrow_sys::at(place.directory), call.path(place.argument));
     let lasts = match flags_of(call, place) {
         // Shells try the terminal, and a rank has none.
         _ if is_cache(path) || path == b"/dev/tty" => false,

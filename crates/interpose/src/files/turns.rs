@@ -9,7 +9,6 @@
 //! A thread that waits in vain goes on. Its call is then compared with the receipts like any other. Replay has no peers to
 //! wait for, so a thread may be early by as long as the first run took. No wait is in vain before that time has passed too.
 
-use super::sleep;
 use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};
@@ -17,6 +16,8 @@ use crate::time::{end_of_long_sleep, is_in_region, python};
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use regrow_shm::clock;
 use regrow_snapshot::running_time;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::{real_pid, sleep};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -190,7 +191,7 @@ impl Wait {
 /// [`threads::enter`] for a file call.
 pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     enter_under_limits(asked, |session| {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         action(session)
     })
 }
@@ -214,7 +215,7 @@ pub fn enter_for<T>(step: Step, patience: Patience, action: impl FnOnce(&mut Ses
         patience,
         |session, wait| session.may_take(step, wait),
         |session| {
-            let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
+            let _lifted = (patience == Patience::Endless).then(lift_limits);
             action(session)
         },
     )
@@ -274,7 +275,7 @@ impl Session<'_> {
 
     /// Starts `wait` anew if replay has moved.
     fn time(&mut self, wait: &mut Wait) {
-        let here = (self.latest_call(), self.recorder.progress(), threads::real_pid());
+        let here = (self.latest_call(), self.recorder.progress(), real_pid());
         if wait.stand.is_none_or(|it| it.0 != here) {
             *wait = Wait { stand: Some((here, clock(), processor_time())), ..Wait::default() };
         }
@@ -325,7 +326,7 @@ impl Session<'_> {
             }
             return false;
         };
-        let (thread, is_second_thread) = (threads::thread(), !threads::is_recorded_thread());
+        let (thread, is_second_thread) = (regrow_sys::process::thread(), !threads::is_recorded_thread());
         let begun = begins.then(|| {
             let glances = (is_second_thread && !is_in_region()).then(|| self.glances());
             let (progress, age) = (self.recorder.progress(), self.outside.files.turns.age());
@@ -360,7 +361,9 @@ impl Session<'_> {
         let goes_on = !are_short && (is_main || replay.have_stood_in && wait.lasted() > FOR_STAND_IN);
         let is_own = |turn: &Turn| {
             turn.asked == asked.digest()
-                && (turn.thread == threads::thread() || replay.have_swapped || wait.lasted() > FOR_NAMESAKE)
+                && (turn.thread == regrow_sys::process::thread()
+                    || replay.have_swapped
+                    || wait.lasted() > FOR_NAMESAKE)
         };
         let has_read_clocks = |turn: &Turn| {
             turn.glances <= Some(self.glances())

@@ -20,10 +20,11 @@ use super::mapped_words::{BusyWords, MappedWords};
 use super::table::{Kind, State, is_listed};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use regrow_protocol::crc;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, WRITES_MADE_AT, clock, fd};
+use regrow_sys::limits::{is_too_long, lift_limits, repeat_signal};
+use regrow_sys::{Returned, Syscall, borrow, failure, returned};
 use regrow_undo::identity::{true_size, true_size_where};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -274,7 +275,7 @@ impl Session<'_> {
             self.settle();
         }
         // Each step of a run's first write would lift them anew.
-        let _lifted = self.outside.files.run.since.is_none().then(crate::lift_limits);
+        let _lifted = self.outside.files.run.since.is_none().then(lift_limits);
         if self.outside.files.run.since.is_none() {
             let intent = self.intend(question, |session| session.read_tick());
             let files = &mut self.outside.files;
@@ -288,7 +289,7 @@ impl Session<'_> {
         // Such a write has a receipt, so a predecessor cannot have got beyond it.
         if self.outside.files.run.is_in_doubt
             && matches!(recalled, Recalled::Live)
-            && crate::limits::is_too_long(start + bytes.len() as u64)
+            && is_too_long(start + bytes.len() as u64)
         {
             self.attach();
         }
@@ -318,7 +319,7 @@ impl Session<'_> {
             Recalled::Missed => bytes.len() as i64,
             Recalled::Found(outcome) => {
                 let result = question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray());
-                crate::limits::repeat_signal(result, start + 1);
+                repeat_signal(result, start + 1);
                 result
             }
         };
@@ -385,7 +386,7 @@ impl Session<'_> {
             (Recalled::Missed, Some(end)) if has_keeper => (0, end, None),
             (Recalled::Missed, _) => self.halt_for_other_bytes(fd),
             (Recalled::Live, _) => {
-                let _lifted = crate::lift_limits();
+                let _lifted = lift_limits();
                 self.attach();
                 self.require(fd);
                 let since = if end.is_none() { self.tick_for_file(fd) } else { 0 };
@@ -458,7 +459,7 @@ impl Session<'_> {
     fn claim_for_writing(&mut self, fd: RawFd, range: Range<u64>) {
         self.require(fd);
         if self.outside.files.table[fd].written.as_ref().is_none_or(|it| it.claimed.is_empty()) {
-            let _lifted = crate::lift_limits();
+            let _lifted = lift_limits();
             self.require_no_intruder_in(fd);
         }
         let claimed = &mut self.outside.files.table[fd].written.get_or_insert_default().claimed;

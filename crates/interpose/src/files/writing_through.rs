@@ -1,12 +1,13 @@
 //! What children and scripts write is made to last by syncing its whole file system, and FUSE tells its server nothing of that.
 //! So on FUSE they open files with `O_SYNC`. So they do on NFS, where that keeps an append from being widened to its page.
 
-use super::{flags_of, parent};
-use crate::syscall::{Returned, Syscall, borrow};
+use super::flags_of;
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::Board;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use regrow_sys::paths::parent;
+use regrow_sys::{Returned, Syscall, at};
+use rustix::fs::{AtFlags, Mode, OFlags};
 use std::os::fd::{AsFd, BorrowedFd};
 
 pub(super) fn system_at(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<i64> {
@@ -26,7 +27,7 @@ pub(super) fn system_for(
 pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
     let status = match crate::route::place_of(call) {
         Some(place) if crate::script::may_change(call, Some(place)) => {
-            let (directory, path) = (super::change::at(place.directory), call.path(place.argument));
+            let (directory, path) = (at(place.directory), call.path(place.argument));
             let holder = if path.contains(&b'/') { parent(path) } else { b"." };
             // A link may lead from one to another.
             [holder, path].map(|path| rustix::fs::statat(directory, path, AtFlags::empty()).ok())
@@ -75,7 +76,7 @@ fn unescape(path: &[u8]) -> Vec<u8> {
 pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let place = crate::route::place_of(call)?;
     let flags = flags_of(call, place).filter(|flags| flags & O_ACCMODE != O_RDONLY)? | O_SYNC;
-    let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
+    let directory = at(place.directory);
     let path = call.path(place.argument);
     let system =
         system_for(path, |path| crate::outage::others::look_before(call, || system_at(directory, path)));

@@ -13,9 +13,9 @@ pub mod small_stacks;
 pub use sigsys::keep_apart;
 
 use crate::patch::{extent_around, loader_state};
-use crate::syscall::{Syscall, failure, raw};
 use libc::*;
 use regrow_snapshot::{dispatch, vdso};
+use regrow_sys::{Syscall, failure, raw};
 use std::arch::naked_asm;
 use std::ops::Range;
 use std::sync::OnceLock;

@@ -2,9 +2,10 @@
 //! hold it, and the program's action for it is only remembered.
 
 use crate::signals::{self, Action};
-use crate::syscall::{Returned, Syscall, raw};
-use crate::threads::real_pid;
 use libc::*;
+use regrow_sys::masks::{set_trap, without_traps};
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, raw};
 use std::arch::naked_asm;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 
@@ -27,6 +28,7 @@ pub fn take_over(handler: Handler) {
     };
     raw(SYS_rt_sigaction, [SIGSYS as usize, &raw const action as usize, ACTION.as_ptr() as usize, 8]);
     raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, [BIT].as_ptr() as usize, 0, 8]);
+    set_trap(SIGSYS, true);
     OWNER.store(real_pid(), Relaxed);
 }
 
@@ -59,8 +61,6 @@ pub fn pass_on(signal: c_int, info: &mut siginfo_t, context: &mut ucontext_t) {
 
 /// Deals with a call that would take `SIGSYS` from the gate. `make` gets the call as it has to be.
 pub fn keep_apart(call: Syscall, make: impl FnOnce(Syscall) -> Returned) -> Option<Returned> {
-    let bits = BIT | crate::files::semaphores::signals_of_trap();
-    let without_bit = |set: u64| (set & bits != 0).then_some(set & !bits);
     let at = match call.number {
         _ if OWNER.load(Relaxed) == 0 => return None,
         SYS_rt_sigaction if call.int(0) == SIGSYS => {
@@ -79,7 +79,7 @@ pub fn keep_apart(call: Syscall, make: impl FnOnce(Syscall) -> Returned) -> Opti
         }
         SYS_pselect6 => {
             let [address, len] = call.input::<[usize; 2]>(5)?;
-            let set = without_bit(call.with(5, address).input(5)?)?;
+            let set = without_traps(call.with(5, address).input(5)?)?;
             return Some(make(call.with(5, [&raw const set as usize, len].as_ptr() as usize)));
         }
         // Unwinders make this call with another first argument, to learn whether an address can be read.
@@ -89,6 +89,6 @@ pub fn keep_apart(call: Syscall, make: impl FnOnce(Syscall) -> Returned) -> Opti
         SYS_epoll_pwait | SYS_epoll_pwait2 => 4,
         _ => return None,
     };
-    let set = without_bit(call.input(at)?)?;
+    let set = without_traps(call.input(at)?)?;
     Some(make(call.with(at, &raw const set as usize)))
 }

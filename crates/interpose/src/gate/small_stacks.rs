@@ -7,9 +7,9 @@
 //! kernel would start the next handler at its top. Once a rank has made a small stack of any other kind, its other
 //! threads' calls move to spare ones.
 
-use crate::syscall::{Returned, Syscall, raw};
 use crate::threads;
 use libc::{SS_DISABLE, SS_ONSTACK, SYS_clone3, SYS_sigaltstack, stack_t, ucontext_t};
+use regrow_sys::{Returned, Syscall, failure, raw};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::alloc::{Layout, alloc, dealloc};
 use std::arch::naked_asm;
@@ -102,7 +102,7 @@ pub fn before_call(call: &Syscall) -> Option<Returned> {
         && call.int(2) == MADV_GUARD_INSTALL
         && (threads::is_rank() || crate::script::is_watched())
     {
-        return Some(crate::syscall::failure(libc::EINVAL));
+        return Some(failure(libc::EINVAL));
     }
     if call.number == SYS_clone3
         && call.input::<[usize; 8]>(0).is_some_and(|it| {

@@ -2,9 +2,9 @@
 //! It gets the address of this computer's name instead, and reaches that socket by either.
 
 use super::home;
-use crate::children::without_signals;
 use crate::route;
-use crate::syscall::{Returned, Syscall, borrow, failure};
+use regrow_sys::masks::without_signals;
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use rustix::net::SocketAddrAny;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Mutex;

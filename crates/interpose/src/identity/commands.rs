@@ -6,13 +6,15 @@
 
 use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
-use crate::children::without_signals;
-use crate::files::{flags_of, path_of};
+use crate::files::flags_of;
 use crate::route::{self, place_of};
-use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::others::is_child;
 use libc::*;
 use regrow_shm::{Board, FirstIds, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::masks::without_signals;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, borrow};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -36,7 +38,7 @@ fn ids() -> Option<FirstIds> {
 /// Comes before the rank or a command starts a thread or a process.
 pub fn spare_first_ids() -> Option<Returned> {
     let ids = HAVE_CHANGED.load(Relaxed).then(|| Board::lent().or_else(Board::inherited)?.first_ids())??;
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     without_signals(|| regrow_snapshot::revived::skip_ids(|| ids.pairs.iter().map(|pair| pair[0])));
     None
 }

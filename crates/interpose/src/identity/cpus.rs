@@ -1,11 +1,12 @@
 //! The program knows its CPUs by the numbers that they had at its [home](super::home), however few it has now.
 
 use super::home;
-use crate::children::without_signals;
-use crate::syscall::{Returned, Syscall, buffer};
 use crate::threads;
 use regrow_snapshot::affinity::{Cpus, is_within, members, note_moved, present, translate};
 use regrow_snapshot::revived::first_tid;
+use regrow_sys::masks::without_signals;
+use regrow_sys::process::thread_id;
+use regrow_sys::{Returned, Syscall, buffer};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -38,8 +39,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
     let call = if is_rank { super::with_real_ids(call) } else { super::commands::with_real_id(call) };
     is_rank.then(follow_daemon);
     let (home, given) = home::get().map(|(home, given)| (home.cpus, given))?;
-    let thread =
-        first_tid(if call.int(0) == 0 { rustix::thread::gettid().as_raw_pid() } else { call.int(0) });
+    let thread = first_tid(if call.int(0) == 0 { thread_id() } else { call.int(0) });
     let with_chosen = |action: &mut dyn FnMut(&mut BTreeMap<i32, Cpus>) -> Option<Cpus>| {
         is_rank.then(|| without_signals(|| action(&mut *CHOSEN.lock().ok()?)))?
     };

@@ -1,9 +1,11 @@
 //! `/proc/self/exe` has the program's own bytes, though the kept copy that runs names another loader.
 
-use crate::syscall::{Returned, Syscall, failure};
 use crate::{code, files, route};
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_NOFOLLOW, O_PATH};
 use regrow_code::Alteration;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, failure};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use std::mem::offset_of;
 use std::os::fd::{IntoRawFd, OwnedFd};
@@ -30,7 +32,7 @@ pub fn open(call: Syscall) -> Option<Returned> {
     let flags = files::flags_of(call, route::place_of(call)?)?;
     (flags & (O_ACCMODE | O_PATH | O_DIRECTORY | O_NOFOLLOW) == 0 && is_named(call)).then_some(())?;
     HAS_OPENED.store(true, Relaxed);
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let flags = if flags & O_CLOEXEC == 0 { MemfdFlags::empty() } else { MemfdFlags::CLOEXEC };
     let copy = rustix::fs::memfd_create([super::home::COPY_OF, b"exe"].concat(), flags).and_then(|copy| {
         let (kept, Alteration { at, bytes, original_len }) = open_kept()?;
@@ -53,9 +55,9 @@ pub fn examine(call: Syscall) -> Option<Returned> {
         libc::SYS_statx if call.path(1).is_empty() => call.with(2, 0),
         _ => return None,
     };
-    (files::path_of(call.int(0)) == [b"/memfd:", super::home::COPY_OF, b"exe (deleted)"].concat()).then(
-        || route::make(by_path.with(0, libc::AT_FDCWD as usize).with(1, c"/proc/self/exe".as_ptr() as usize)),
-    )
+    (path_of(call.int(0)) == [b"/memfd:", super::home::COPY_OF, b"exe (deleted)"].concat()).then(|| {
+        route::make(by_path.with(0, libc::AT_FDCWD as usize).with(1, c"/proc/self/exe".as_ptr() as usize))
+    })
 }
 
 /// Comes after a call that may ask for its length. `result` is the call's, if that has been made.

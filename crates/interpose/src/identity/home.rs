@@ -1,11 +1,13 @@
 //! The rank, its script and its commands see the name and the size of the rank's first computer.
 
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::{Session, files, route};
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_PATH, O_RDONLY};
 use regrow_shm::{Board, HOME_FILES, Home};
 use regrow_snapshot::affinity::{Cpus, present};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::procfs::{self, path_of};
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use rustix::fs::MemfdFlags;
 use std::borrow::Cow;
 use std::os::fd::IntoRawFd;
@@ -62,9 +64,9 @@ pub fn open_as(call: Syscall, path: &[u8], show: &impl Fn(&[u8]) -> Option<Vec<u
     let place = route::place_of(call)?;
     let flags =
         files::flags_of(call, place).filter(|it| it & (O_ACCMODE | O_PATH | O_DIRECTORY) == O_RDONLY)?;
-    let real = crate::script::read_at(path);
+    let real = procfs::read_at(path);
     let Some(shown) = show(&real).filter(|shown| *shown != real) else { return Some(call.execute()) };
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let flags = if flags & O_CLOEXEC == 0 { MemfdFlags::empty() } else { MemfdFlags::CLOEXEC };
     let copy = rustix::fs::memfd_create([COPY_OF, path].concat(), flags)
         .and_then(|copy| rustix::io::pwrite(&copy, &shown, 0).map(|_| copy));
@@ -77,11 +79,11 @@ pub fn renew(call: Syscall, show: &impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<
     let copy = borrow(Some(call.int(0)).filter(|&fd| fd >= 0)?);
     let offset =
         if call.number == libc::SYS_pread64 { call.args[3] as u64 } else { rustix::fs::tell(copy).ok()? };
-    let name = (offset == 0).then(|| files::path_of(call.int(0)))?;
+    let name = (offset == 0).then(|| path_of(call.int(0)))?;
     let path = name.strip_prefix(b"/memfd:")?.strip_prefix(COPY_OF)?.strip_suffix(b" (deleted)")?;
     super::procfs::id_in(path, b"/proc/")?;
-    let _lifted = crate::lift_limits();
-    let Some(shown) = show(&crate::script::read_at(path)) else { return Some(failure(libc::ESRCH)) };
+    let _lifted = lift_limits();
+    let Some(shown) = show(&procfs::read_at(path)) else { return Some(failure(libc::ESRCH)) };
     let renewed = rustix::io::pwrite(copy, &shown, 0).and_then(|len| rustix::fs::ftruncate(copy, len as u64));
     renewed.err().map(|errno| failure(errno.raw_os_error()))
 }

@@ -5,11 +5,12 @@
 
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
-use crate::threads::{self, real_pid};
+use crate::threads;
 use regrow_shm::FirstIds;
 use regrow_snapshot::owners::present_tid;
 use regrow_snapshot::revived::{self, first_tid, real_tid};
+use regrow_sys::process::{real_pid, thread_id};
+use regrow_sys::{Returned, Syscall, raw};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
@@ -115,7 +116,7 @@ pub extern "C" fn getpid() -> libc::pid_t {
 
 #[unsafe(no_mangle)]
 pub extern "C" fn gettid() -> libc::pid_t {
-    let tid = rustix::thread::gettid().as_raw_pid();
+    let tid = thread_id();
     if threads::is_rank() { shown_tid(tid) } else { tid }
 }
 
@@ -132,7 +133,7 @@ pub(super) fn first_ids() -> FirstIds {
 }
 
 pub(super) fn is_thread(tid: i32) -> bool {
-    crate::syscall::raw(libc::SYS_tgkill, [real_pid() as usize, tid as usize, 0, 0]) == 0
+    raw(libc::SYS_tgkill, [real_pid() as usize, tid as usize, 0, 0]) == 0
 }
 
 /// The `fcntl` that says who gets a descriptor's signals.
@@ -164,7 +165,7 @@ fn swap_main(tid: i32) -> i32 {
 pub fn meant_thread(id: i32) -> i32 {
     match real_tid(swap_main(id)) {
         real if real == id => present_tid(id).unwrap_or(id),
-        real if is_thread(real) && id != rustix::thread::gettid().as_raw_pid() => real,
+        real if is_thread(real) && id != thread_id() => real,
         _ => id,
     }
 }
@@ -244,7 +245,7 @@ pub fn translate(call: Syscall) -> Option<Returned> {
 
 /// Whether the caller has this id, or had it before a restore. Zero stands for the caller.
 pub fn is_own_thread(tid: i32) -> bool {
-    tid == 0 || meant_thread(tid) == rustix::thread::gettid().as_raw_pid()
+    tid == 0 || meant_thread(tid) == thread_id()
 }
 
 /// The id of the first parent may be a stranger's by now.

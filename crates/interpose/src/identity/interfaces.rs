@@ -3,6 +3,7 @@
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::{AF_INET, AF_INET6, ifaddrs, sockaddr};
+use regrow_sys::buffer;
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
 use std::sync::atomic::AtomicUsize;
@@ -45,7 +46,7 @@ unsafe extern "C" fn getifaddrs(list: *mut *mut ifaddrs) -> i32 {
 unsafe fn read(first: *mut ifaddrs) -> Vec<Interface> {
     // SAFETY: the caller's promise. Each part is as long as its kind says.
     unsafe {
-        let bytes = |at: *const u8, len| crate::syscall::buffer(at as usize, len).to_vec();
+        let bytes = |at: *const u8, len| buffer(at as usize, len).to_vec();
         let address = |at: *mut sockaddr| match at.as_ref().map(|it| it.sa_family.into()) {
             Some(AF_INET) => bytes(at.cast(), size_of::<libc::sockaddr_in>()),
             Some(AF_INET6) => bytes(at.cast(), size_of::<libc::sockaddr_in6>()),

@@ -1,7 +1,7 @@
 //! Listings of processes or threads in `/proc`, with other ids.
 
 use super::procfs::id_in;
-use crate::syscall::{Returned, Syscall, buffer};
+use regrow_sys::{Returned, Syscall, buffer};
 
 /// Each entry has its length at byte 16, and its name from this one.
 const NAME_AT: usize = 19;

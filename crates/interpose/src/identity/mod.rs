@@ -38,7 +38,7 @@ pub use ids::*;
 pub use procfs::{disguise_status, in_own_proc, real_path};
 
 use crate::Session;
-use crate::syscall::{Returned, Syscall};
+use regrow_sys::{Returned, Syscall};
 
 impl Session<'_> {
     /// Call as the process becomes the rank.

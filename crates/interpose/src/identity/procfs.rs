@@ -3,9 +3,11 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::ids::{GROUP, PARENT, PID, SESSION, START, gettid, is_thread, meant_thread, shown_tid};
-use crate::syscall::{Returned, Syscall, buffer};
 use crate::threads;
 use libc::{SYS_readlink, SYS_readlinkat};
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, buffer};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The id that follows `prefix` in `path`, and what follows that.
@@ -32,7 +34,7 @@ pub fn real_path(path: &[u8]) -> Option<Vec<u8>> {
         && let tid = meant_thread(tid)
         && is_thread(tid)
     {
-        let is_of_all = tid == threads::real_pid() || rest == b"/stat" || rest.starts_with(b"/task");
+        let is_of_all = tid == real_pid() || rest == b"/stat" || rest.starts_with(b"/task");
         let task = if is_of_all { String::new() } else { format!("/task/{tid}") };
         return Some([b"/proc/self", task.as_bytes(), past_link(rest), b"\0"].concat());
     }
@@ -46,8 +48,7 @@ pub fn real_path(path: &[u8]) -> Option<Vec<u8>> {
 
 /// Lists `/proc/self/task`.
 pub fn list_threads(call: Syscall) -> Option<Returned> {
-    let is_of_threads =
-        || crate::files::path_of(call.int(0)) == format!("/proc/{}/task", threads::real_pid()).as_bytes();
+    let is_of_threads = || path_of(call.int(0)) == format!("/proc/{}/task", real_pid()).as_bytes();
     (call.number == libc::SYS_getdents64 && threads::is_rank() && !threads::is_inside() && is_of_threads())
         .then(|| super::listing::renumber(call, |tid| Some(shown_tid(tid))))?
 }

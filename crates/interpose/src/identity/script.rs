@@ -3,8 +3,8 @@
 use super::ids::arguments_with_ids;
 use super::procfs::id_in;
 use crate::route;
-use crate::syscall::{Returned, Syscall};
-use crate::threads::real_pid;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 static FIRST: AtomicI32 = AtomicI32::new(0);

@@ -8,15 +8,17 @@
 use super::{is_outage, outage_of, waited_in_vain};
 use crate::changes::{self, ByPath};
 use crate::files::nfs;
-use crate::files::pinned::start_of_last;
-use crate::files::{Place, descriptor_named, is_lock_call, path_of, second_place, show};
+use crate::files::{Place, descriptor_named, is_lock_call, second_place};
 use crate::route::place_of;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::undoing::others;
 use crate::{script, threads};
 use libc::*;
 use regrow_shm::{Board, fd};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use regrow_sys::paths::{show, start_of_last};
+use regrow_sys::process::is_command;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, at, borrow, failure, halt_by};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
 
@@ -201,7 +203,7 @@ impl FileCall {
         };
         match self.remedy {
             Remedy::Ignore => result = 0,
-            Remedy::Halt => script::halt_by(&self.board(), &self.why_in_doubt(errno)),
+            Remedy::Halt => halt_by(&self.board(), &self.why_in_doubt(errno)),
             // The checks that come before the call could not see the file either.
             Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
                 let answer =
@@ -257,7 +259,7 @@ impl FileCall {
             && (self.remedy == Remedy::LookAgain || !self.is_own())
             && !board.is_dismissed()
             // `df` looks at every mount, and says which of them have failed.
-            && !script::is_command(&["df"])
+            && !is_command(&["df"])
             && ![Some(self.target), second_target(self.call)].into_iter().flatten().any(|it| self.is_deleted(it))
     }
 
@@ -280,7 +282,7 @@ impl FileCall {
             Target::Open(fd) => rustix::fs::fstat(borrow(fd)).map(drop),
             Target::Name(place) => {
                 let path = self.call.path(place.argument);
-                let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
+                let directory = at(place.directory);
                 let (above, flags) =
                     (&path[..start_of_last(path)], AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC);
                 rustix::fs::statx(directory, above, flags, StatxFlags::MTIME).map(drop)
@@ -295,7 +297,7 @@ impl FileCall {
             && !board.is_dismissed()
         {
             let verb = if self.remedy == Remedy::LookAgain { "look at" } else { "change" };
-            script::halt_by(&board, &waited_in_vain(&format!("{verb} {}", show(&self.path())), errno));
+            halt_by(&board, &waited_in_vain(&format!("{verb} {}", show(&self.path())), errno));
         }
     }
 

@@ -14,9 +14,9 @@
 use super::library::{Library, find_object};
 use super::sites::{self, Counter};
 use super::{Assembler, SKIP_RED_ZONE, UNSKIP_RED_ZONE, map_near, redirect};
-use crate::syscall::{Returned, Syscall};
 use libc::{Elf64_Ehdr, Elf64_Phdr, MAP_FIXED, PF_R, PF_W, PROT_READ, PT_LOAD};
 use memchr::memmem;
+use regrow_sys::{Returned, Syscall};
 use std::arch::naked_asm;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -3,7 +3,7 @@
 
 use crate::gate::small_stacks;
 use crate::route::{self, Routed, WATCHED};
-use crate::syscall::Syscall;
+use regrow_sys::Syscall;
 use std::arch::naked_asm;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 

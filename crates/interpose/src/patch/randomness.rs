@@ -1,6 +1,7 @@
 //! From 2.41 on, glibc gets random numbers from the vdso if the kernel offers that, and makes no call that could be recorded.
 
 use super::library::loader_state;
+use regrow_sys::failure;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::{c_uint, c_void};
 
@@ -21,7 +22,7 @@ pub fn divert() -> rustix::io::Result<()> {
 extern "C" fn by_system_call(buffer: *mut c_void, len: usize, flags: c_uint) -> i64 {
     // SAFETY: the arguments are the program's. This goes through the C library so as to be recorded.
     match unsafe { libc::syscall(libc::SYS_getrandom, buffer, len, flags) } {
-        -1 => crate::syscall::failure(std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)),
+        -1 => failure(std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)),
         count => count,
     }
 }

@@ -2,8 +2,8 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::syscall::{Returned, Syscall, buffer};
 use libc::*;
+use regrow_sys::{Returned, Syscall, buffer};
 use std::collections::BTreeMap;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

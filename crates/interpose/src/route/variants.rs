@@ -1,8 +1,8 @@
 //! System calls that the C library seldom or never makes. Each is made as the usual one, so that one rule holds for both.
 
 use super::make;
-use crate::syscall::{Returned, Syscall, buffer};
 use libc::*;
+use regrow_sys::{Returned, Syscall, buffer};
 
 #[inline(never)]
 pub fn answer(call: Syscall) -> Returned {

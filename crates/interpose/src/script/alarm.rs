@@ -1,10 +1,11 @@
 //! The timer of a process that waits for the rank, such as `timeout`. A restored rank has no such process until it ends, so
 //! nothing acts on that timer, and its expiry leaves a doubt.
 
-use super::{board, family};
-use crate::syscall::raw;
+use super::board;
 use libc::{ITIMER_REAL, SYS_getitimer, SYS_timer_gettime};
 use regrow_shm::clock;
+use regrow_sys::process::real_pid;
+use regrow_sys::{procfs, raw};
 use std::time::Duration;
 
 /// Call in such a process, before it is captured.
@@ -14,7 +15,7 @@ pub fn publish() {
         raw(number, [id, &raw mut setting as usize, 0, 0]);
         Duration::new(setting[2], (setting[3] * nanoseconds_each) as u32)
     };
-    let listing = family::read(crate::threads::real_pid() as u32, "timers");
+    let listing = procfs::read(real_pid() as u32, "timers");
     let listing = String::from_utf8_lossy(&listing);
     let ids = listing.lines().filter_map(|line| line.strip_prefix("ID: ")?.parse().ok());
     let timers = ids.map(|id| left(SYS_timer_gettime, id, 1));

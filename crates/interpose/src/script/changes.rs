@@ -1,11 +1,12 @@
 //! Tells whether a call may make a [change](crate::changes) that another process can notice.
 
 use crate::changes::{self, ByPath};
-use crate::files::{Place, path_of};
+use crate::files::Place;
 use crate::outage::others::look_before;
-use crate::syscall::{Syscall, borrow};
 use crate::unwatched::cannot_be_watched;
 use libc::*;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Syscall, borrow};
 use rustix::fs::{FileType, Stat};
 use std::os::fd::RawFd;
 

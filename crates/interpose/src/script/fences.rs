@@ -7,14 +7,17 @@
 use super::{board, halt};
 use crate::Session;
 use crate::fence::{self, Fence};
-use crate::files::{Place, flags_of, path_of, trail};
+use crate::files::{Place, flags_of, trail};
 use crate::outage::patiently;
 use crate::session::Question;
-use crate::syscall::Syscall;
 use libc::*;
-use rustix::thread::Timespec;
+use regrow_sys::Syscall;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::{command_name, sleep};
+use regrow_sys::procfs::path_of;
+use std::time::Duration;
 
-const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+const NAP: Duration = Duration::from_millis(1);
 
 /// The fence that a change would need now and that is not saved yet, and its number on the board.
 fn due() -> Option<(Fence, u32)> {
@@ -36,8 +39,8 @@ pub fn can_start_afresh() -> bool {
 /// Comes before a process of the script does something that cannot be repeated. `what` continues "it had".
 pub fn before_change(what: &str) {
     let Some((fence, number)) = due() else { return };
-    let _lifted = crate::lift_limits();
-    let deed = format!("`{}` had {what}", rustix::thread::name().unwrap_or_default().to_string_lossy());
+    let _lifted = lift_limits();
+    let deed = format!("`{}` had {what}", command_name());
     match fence {
         Fence::Start => fence::raise(
             Fence::Start,
@@ -55,7 +58,7 @@ pub fn before_change(what: &str) {
     board().want_fence(number);
     while due().is_some_and(|(_, due)| due == number) {
         super::await_lease_of_script();
-        let _ = rustix::thread::nanosleep(&NAP);
+        sleep(NAP);
     }
 }
 

@@ -8,9 +8,11 @@
 use crate::Session;
 use crate::files::{Log, Place, this_host};
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::procfs::{self, path_of};
+use regrow_sys::{Returned, Syscall, failure, halt_by};
 use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
@@ -56,9 +58,9 @@ impl Session<'_> {
 /// Nor may it signal the children of a stranger, which it would find with `pgrep -P $$`.
 /// Others may have kept the ids of a rank that has failed. Only a process of a job may answer to those.
 fn is_strangers(board: &Board<BorrowedFd>, pid: u32, is_signal: bool) -> bool {
-    let mut line = std::iter::successors(Some(pid), |&pid| super::family::parent(pid));
-    let is_its_child = || super::family::parent(pid).is_some_and(|parent| board.is_former_id(parent));
-    let has_board = |fd| super::family::link(pid, &format!("fd/{fd}")).starts_with(b"/memfd:regrow-board");
+    let mut line = procfs::lineage(pid);
+    let is_its_child = || procfs::parent(pid).is_some_and(|parent| board.is_former_id(parent));
+    let has_board = |fd| procfs::link(pid, &format!("fd/{fd}")).starts_with(b"/memfd:regrow-board");
     let is_unheld = || board.is_failed_id(pid) && !has_board(fd::BOARD) && !has_board(fd::LENT_BOARD);
     let is_member = || board.members().any(|it| it.life == regrow_shm::Life::Running(pid));
     (board.is_former_id(pid) || is_unheld() || is_signal && board.has_former_ids() && is_its_child())
@@ -76,7 +78,7 @@ fn is_missing(board: &Board<BorrowedFd>, is_meant: impl Fn(u32) -> bool) -> bool
         let (host, pid) = note.split_once('.')?;
         let pid = pid.parse().ok().filter(|&pid| is_meant(pid))?;
         let is_here = u32::from_str_radix(host, 16) == Ok(this_host());
-        Some(if is_here { super::family::link(pid, "exe").is_empty() } else { board.incarnation() > 0 })
+        Some(if is_here { procfs::link(pid, "exe").is_empty() } else { board.incarnation() > 0 })
     };
     let notes = (!board.is_dismissed()).then(|| patiently(|_| Log::of_rank(board).list(b"scripts")));
     notes.is_some_and(|notes| notes.map_or(true, |notes| notes.iter().any(|it| is_missing(it) == Some(true))))
@@ -84,7 +86,7 @@ fn is_missing(board: &Board<BorrowedFd>, is_meant: impl Fn(u32) -> bool) -> bool
 
 /// Comes before each `getdents64`. The last of a listing gives nothing, so it sees a script that has died during the others.
 fn check_listing(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    if crate::files::path_of(call.int(0)) == b"/proc" && is_missing(board, |pid| !board.is_former_id(pid)) {
+    if path_of(call.int(0)) == b"/proc" && is_missing(board, |pid| !board.is_former_id(pid)) {
         crate::doubt::note(
             "has listed the processes of its computer while the script of a restarted rank had none, and may have taken \
              that script to have ended. Wait for a file instead",
@@ -121,16 +123,16 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
     }
     // The script may be in its last lines, which would run again. A successor notes the id before it looks for this.
     if is_gone && board.has_finalized() && !is_noted(board, pid) {
-        let (mark, _lifted) = (missed(&name(pid)), crate::lift_limits());
+        let (mark, _lifted) = (missed(&name(pid)), lift_limits());
         if let Err(errno) = patiently(|_| Log::of_rank(board).open(&mark, OFlags::SYNC)) {
-            super::halt_by(board, &format!("its script cannot use the job directory: {errno}"));
+            halt_by(board, &format!("its script cannot use the job directory: {errno}"));
         }
     }
-    if (is_gone || super::family::status_of_zombie(pid).is_some()) && is_noted(board, pid) {
+    if (is_gone || procfs::status_of_zombie(pid).is_some()) && is_noted(board, pid) {
         if call.number == SYS_kill && call.int(1) == 0 {
             return Some(0);
         }
-        super::halt_by(
+        halt_by(
             board,
             &format!(
                 "it, its script or a child asks after process {pid}, which was the script of a rank that has been \

@@ -1,9 +1,9 @@
 //! A process of the script captures itself, and leaves the image where the rank can read it.
 
 use super::board;
-use crate::syscall::raw;
 use regrow_shm::fd;
 use regrow_snapshot::{Captured, Options, Staging};
+use regrow_sys::{procfs, raw};
 use rustix::fs::MemfdFlags;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -76,13 +76,13 @@ pub fn withdraw() {
 
 /// The suffix of what that process has published, if it is of this kind.
 pub fn published(pid: u32, kind: &str) -> Option<String> {
-    let name = String::from_utf8(super::link(pid, &format!("fd/{}", fd::IMAGE))).ok()?;
+    let name = String::from_utf8(procfs::link(pid, &format!("fd/{}", fd::IMAGE))).ok()?;
     Some(name.strip_prefix("/memfd:")?.strip_prefix(kind)?.strip_suffix(" (deleted)")?.into())
 }
 
 /// Empty if it has been withdrawn.
 pub fn read(pid: u32) -> Vec<u8> {
-    super::read(pid, &format!("fd/{}", fd::IMAGE))
+    procfs::read(pid, &format!("fd/{}", fd::IMAGE))
 }
 
 /// For `regrow` to restore. The file survives `exec`.

@@ -2,15 +2,15 @@
 //! be over before the rank lists its descriptors, or else be recorded.
 
 use crate::route::{place_of, takes_descriptor};
-use crate::syscall::Syscall;
-use crate::threads::{self, real_pid};
+use crate::threads;
 use regrow_shm::clock;
-use rustix::thread::Timespec;
+use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::{Syscall, borrow};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
-const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000 };
+const NAP: Duration = Duration::from_micros(200);
 /// A call that takes longer is waiting for another process, as the opening of a FIFO does.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -65,7 +65,7 @@ pub fn admit(call: Syscall) -> Option<Pass> {
             return Some(pass);
         }
         drop(pass);
-        let _ = rustix::thread::nanosleep(&NAP);
+        sleep(NAP);
     }
     None
 }
@@ -73,7 +73,7 @@ pub fn admit(call: Syscall) -> Option<Pass> {
 /// Whether it is a call on a pipe, a socket or the like.
 fn may_wait(call: Syscall) -> bool {
     use libc::{S_IFDIR, S_IFMT, S_IFREG};
-    let status = rustix::fs::fstat(crate::syscall::borrow(call.int(0).max(0)));
+    let status = rustix::fs::fstat(borrow(call.int(0).max(0)));
     status.is_ok_and(|status| ![S_IFREG, S_IFDIR].contains(&(status.st_mode & S_IFMT)))
 }
 
@@ -87,6 +87,6 @@ pub fn hold_other_threads() {
     JOINING.store(real_pid(), SeqCst);
     let deadline = clock() + PATIENCE;
     while PASSES.load(SeqCst) != 0 && clock() < deadline {
-        let _ = rustix::thread::nanosleep(&NAP);
+        sleep(NAP);
     }
 }

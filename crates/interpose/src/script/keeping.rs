@@ -12,8 +12,10 @@ use crate::Session;
 use crate::fence::{self, Fence};
 use crate::files::Found;
 use crate::session::Question;
-use crate::syscall::borrow;
 use regrow_shm::fd;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::{borrow, procfs};
 use rustix::fs::OFlags;
 use rustix::io::FdFlags;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
@@ -155,7 +157,7 @@ impl Script {
 
 /// The digest of its children, if it has left an image of this kind since they last changed.
 fn has_left(pid: u32, kind: &str) -> Option<String> {
-    image::published(pid, kind).filter(|it| *it == digest(&family::children(pid)))
+    image::published(pid, kind).filter(|it| *it == digest(&procfs::children(pid)))
 }
 
 /// Comes with that digest. The other children are added to `siblings`, and are given `grace` attempts to end.
@@ -172,13 +174,13 @@ fn image_of(pid: u32, siblings: &mut Vec<u32>, grace: u32) -> Result<(Vec<u8>, S
         }
         // A child that has just ended may be all that is in the way.
         let is_final = || {
-            family::children(pid).into_iter().filter(|&it| !family::link(it, "exe").is_empty()).count() > 1
+            procfs::children(pid).into_iter().filter(|&it| !procfs::link(it, "exe").is_empty()).count() > 1
         };
         if attempt >= grace
             && is_final()
             && let Some(image) = image(CROWDED)
         {
-            siblings.extend(family::children(pid));
+            siblings.extend(procfs::children(pid));
             return Ok(image);
         } else if image::published(pid, REFUSAL).is_some() {
             reason = String::from_utf8_lossy(&image::read(pid)).into_owned();
@@ -186,9 +188,9 @@ fn image_of(pid: u32, siblings: &mut Vec<u32>, grace: u32) -> Result<(Vec<u8>, S
                 break;
             }
         }
-        let _ = rustix::thread::nanosleep(&PATIENCE.1.try_into().expect("it is short"));
+        sleep(PATIENCE.1);
     }
-    Err(format!("`{}` cannot be captured ({reason})", family::name(pid)))
+    Err(format!("`{}` cannot be captured ({reason})", procfs::name(pid)))
 }
 
 impl Session<'_> {
@@ -217,7 +219,7 @@ impl Session<'_> {
 
     /// A script that has been lost has only the spares, which its companions may still move.
     fn follow_offsets(&mut self) {
-        let (rank, outside) = (crate::threads::real_pid() as u32, &mut *self.outside);
+        let (rank, outside) = (real_pid() as u32, &mut *self.outside);
         let (named, ancestors) = match &mut outside.script {
             Script::Kept(Ok(images)) if !fence::is_raised(Fence::Trap) => {
                 (&mut images.named, family::ancestors(rank))
@@ -247,7 +249,7 @@ impl Session<'_> {
         }
         self.outside.detached = family::beside(!self.outside.children.may_be_running())
             .first()
-            .map(|&pid| format!("it has left `{}` running beside the rank", family::name(pid)));
+            .map(|&pid| format!("it has left `{}` running beside the rank", procfs::name(pid)));
         if had_detached && self.outside.detached.is_none() {
             crate::files::sync_for_others();
         }
@@ -255,7 +257,7 @@ impl Session<'_> {
 
     /// One has gone on from its wait. This capture does not wait for it to come back, since it may never do so.
     fn keep_ancestors_again(&mut self) {
-        let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        let ancestors = family::ancestors(real_pid() as u32);
         let Script::Kept(Ok(Images { children, .. })) = &self.outside.script else { return };
         // A shell that waits for a command of its trap has another child than before.
         let is_back = |(&pid, before)| {
@@ -275,10 +277,10 @@ impl Session<'_> {
 
     /// Says whether the images expect just the children that there are now.
     pub(super) fn refresh_ancestors(&mut self) -> bool {
-        let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        let ancestors = family::ancestors(real_pid() as u32);
         let is_current = |script: &Script| match script {
             Script::Kept(Ok(images)) => {
-                images.children == Vec::from_iter(ancestors.iter().map(|&pid| digest(&family::children(pid))))
+                images.children == Vec::from_iter(ancestors.iter().map(|&pid| digest(&procfs::children(pid))))
             }
             _ => true,
         };
@@ -295,13 +297,13 @@ impl Session<'_> {
 
     fn keep_ancestors(&mut self) {
         fence::begin_keeping_script();
-        let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        let ancestors = family::ancestors(real_pid() as u32);
         // What the program has yet to read of `cat input | ./model` can be kept once it is all in the pipe.
         let mut grace = 0;
         for fd in self.inherited_descriptors() {
             if rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::WRONLY)) {
                 let _ = rustix::pipe::fcntl_setpipe_size(borrow(fd), PIPE_CAPACITY);
-                grace = pipe_at((crate::threads::real_pid() as u32, fd)).map_or(grace, |_| FOR_WRITERS);
+                grace = pipe_at((real_pid() as u32, fd)).map_or(grace, |_| FOR_WRITERS);
             }
         }
         let mut siblings = Vec::new();
@@ -309,7 +311,7 @@ impl Session<'_> {
             true => Err("it has left the rank running in the background".into()),
             false => ancestors.iter().map(|&pid| image_of(pid, &mut siblings, grace)).collect(),
         };
-        siblings.retain(|&pid| !ancestors.contains(&pid) && pid != crate::threads::real_pid() as u32);
+        siblings.retain(|&pid| !ancestors.contains(&pid) && pid != real_pid() as u32);
         self.note_background_of_script(&siblings);
         let outlets = |(place, &pid)| outlets(pid).into_iter().map(move |fd| (place, fd));
         let images = images.and_then(|(processes, children)| {
@@ -426,7 +428,7 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::Lost(_))
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
         {
-            let _lifted = crate::lift_limits();
+            let _lifted = lift_limits();
             let mut opened = Vec::from_iter(images.named.iter().map(|it| self.open_named(it)));
             self.return_locks_to_script(Some(&mut opened));
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
@@ -465,7 +467,7 @@ fn finish(
 ) -> rustix::io::Result<std::convert::Infallible> {
     // A filter must see the end of its input.
     for fd in crate::files::open_descriptors()? {
-        if fd > 2 && pipe_at((crate::threads::real_pid() as u32, fd)).is_some() {
+        if fd > 2 && pipe_at((real_pid() as u32, fd)).is_some() {
             rustix::io::fcntl_setfd(borrow(fd), FdFlags::CLOEXEC)?;
         }
     }

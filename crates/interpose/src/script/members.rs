@@ -5,12 +5,14 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use super::{board, family, halt};
+use super::{board, halt};
 use crate::identity::script::{id_of, make_with_id, shown_pid};
-use crate::syscall::{Returned, Syscall, failure};
-use crate::threads::real_pid;
 use libc::*;
 use regrow_shm::{Board, Life, Member};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::masks::without_signals;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, end_incarnation, failure, procfs};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -43,9 +45,9 @@ fn translate(call: Syscall) -> Option<Returned> {
     let is_script = super::is_watched();
     match call.number {
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => {
-            let (board, _lifted) = (Board::lent().or_else(Board::inherited)?, crate::lift_limits());
+            let (board, _lifted) = (Board::lent().or_else(Board::inherited)?, lift_limits());
             let ids = || board.members().map(|it| it.first as i32);
-            crate::children::without_signals(|| regrow_snapshot::revived::skip_ids(ids));
+            without_signals(|| regrow_snapshot::revived::skip_ids(ids));
             return None;
         }
         SYS_getppid if is_script => {
@@ -131,7 +133,7 @@ pub fn reap(call: Syscall) -> Returned {
 
 /// A keeper that has been killed has taken its processes along, which is a failure of the rank.
 pub fn require_keeper() {
-    if board().keeper().is_some_and(|keeper| !family::is_alive(keeper)) && board().keeper().is_some() {
-        super::end_incarnation(&board());
+    if board().keeper().is_some_and(|keeper| !procfs::is_alive(keeper)) && board().keeper().is_some() {
+        end_incarnation(&board());
     }
 }

@@ -28,7 +28,6 @@ mod waiting;
 
 pub use crate::unwatched::cannot_be_watched;
 pub use changes::{is_a_file, may_change, named_file};
-pub use family::{link, read, read_at};
 pub use fences::before_change;
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
@@ -36,14 +35,15 @@ pub use sharing::output_shared_with_rank;
 pub use tee::{doubt_log, log_for, refusal_for_log, take_over_from_tee};
 pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, withdraw_image};
 
-pub use family::{beside, name as name_of, parent as parent_of};
+pub use family::beside;
 
 use crate::Outside;
 use crate::files::Place;
-use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
-use rustix::process::Signal;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
 use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -66,10 +66,6 @@ pub fn await_lease_of_script() {
     crate::undoing::others::await_any_lease(&board());
 }
 
-pub fn is_command(names: &[&str]) -> bool {
-    rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
-}
-
 /// In the rank: whether its script has left a process running beside it.
 pub fn has_detached() -> bool {
     keeping::has_script() && !family::beside(false).is_empty()
@@ -85,7 +81,7 @@ pub fn is_repeating() -> bool {
 }
 
 fn board() -> Board<BorrowedFd<'static>> {
-    Board(crate::syscall::borrow(fd::BOARD))
+    Board(borrow(fd::BOARD))
 }
 
 /// A call by a watched process. `place` is where its path is, if it has one.
@@ -126,14 +122,14 @@ pub fn note_limit(call: Syscall) {
         && call.args[2] != 0
         && let Some(Ok(seconds)) = call.input(2).map(|limit: rlimit| limit.rlim_max.try_into())
     {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         board().note_cpu_limit(seconds);
     }
 }
 
 /// Comes last as a process exits or calls `exec`.
 pub fn note_leaving() {
-    if board().rank_process() == Some(crate::threads::real_pid() as u32) {
+    if board().rank_process() == Some(real_pid() as u32) {
         board().note_rank_left();
     }
 }
@@ -142,28 +138,12 @@ pub fn halt(reason: &str) -> ! {
     halt_by(&board(), reason)
 }
 
-/// Halts the job from a process that is not the rank.
-pub fn halt_by(board: &Board<BorrowedFd>, reason: &str) -> ! {
-    board.complain(reason);
-    end_incarnation(board)
-}
-
-/// The daemon ends all the others when it sees the first process go.
-pub fn end_incarnation(board: &Board<BorrowedFd>) -> ! {
-    loop {
-        if board.kill_first_process() {
-            let _ = rustix::process::kill_process(rustix::process::getpid(), Signal::KILL);
-        }
-        rustix::thread::sched_yield();
-    }
-}
-
 impl Outside {
     /// This process is the rank for good, and the children that it starts from now on are recorded.
     pub fn join(&mut self, is_in_script: bool) {
         IS_WATCHED.store(false, Relaxed);
         let Some(board) = Board::inherited() else { return };
-        board.set_rank_process(crate::threads::real_pid() as u32);
+        board.set_rank_process(real_pid() as u32);
         self.files.join();
         self.has_had_helpers |= is_in_script || board.has_changed_files();
         if board.has_changed_files() {

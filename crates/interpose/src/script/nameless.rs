@@ -5,12 +5,14 @@
 //! The same stand-in takes the place of a named file that cannot be found again.
 
 use super::cannot_be_watched;
-use super::sharing::{are_distinct, descriptors, flags_and_offset};
-use super::{family, halt};
-use crate::files::{Place, open_descriptors, path_of};
-use crate::syscall::{Syscall, borrow};
+use super::halt;
+use super::sharing::{are_distinct, descriptors};
+use crate::files::{Place, open_descriptors};
 use libc::*;
-use rustix::fs::{AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags};
+use regrow_sys::process::{command_name, real_pid};
+use regrow_sys::procfs::{self, flags_and_offset, path_of};
+use regrow_sys::{Syscall, at, borrow};
+use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 const STAND_IN: &str = "/memfd:regrow-lost";
@@ -32,7 +34,7 @@ struct Held {
 impl Held {
     fn at(place: usize, (pid, fd): (u32, RawFd)) -> Option<Held> {
         let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
-        let (kind, path) = (FileType::from_raw_mode(status.st_mode), family::link(pid, &format!("fd/{fd}")));
+        let (kind, path) = (FileType::from_raw_mode(status.st_mode), procfs::link(pid, &format!("fd/{fd}")));
         (is_deleted(&status, &path) || !path.starts_with(b"/")).then_some(())?;
         // The daemon gives each incarnation that pipe anew.
         (super::board().input() != Some([status.st_dev, status.st_ino])).then_some(())?;
@@ -61,7 +63,7 @@ impl Held {
 
 /// Places in the line of ancestors, each with a descriptor. The ancestors must be waiting.
 pub fn find_shared(ancestors: &[u32]) -> Vec<(usize, RawFd)> {
-    let processes = ancestors.iter().copied().chain([crate::threads::real_pid() as u32]).enumerate();
+    let processes = ancestors.iter().copied().chain([real_pid() as u32]).enumerate();
     let all = Vec::from_iter(
         processes.flat_map(|(place, pid)| descriptors(pid).filter_map(move |fd| Held::at(place, (pid, fd)))),
     );
@@ -81,7 +83,7 @@ fn is_stand_in(fd: RawFd) -> bool {
 }
 
 fn leads_to_stand_in(call: Syscall, Place { directory, argument }: Place) -> bool {
-    let (from, path) = (if directory < 0 { CWD } else { borrow(directory) }, call.path(argument));
+    let (from, path) = (at(directory), call.path(argument));
     let open = || rustix::fs::openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
     match path {
         [] => is_stand_in(directory),
@@ -112,7 +114,7 @@ pub fn check(call: Syscall, place: Option<Place>) {
             "the script that started it cannot be brought back: `{}` was about to use a deleted file or a pipe \
              that several processes had open, or a file that has been deleted, replaced or left on a lost \
              machine. Use a file that keeps its name",
-            rustix::thread::name().unwrap_or_default().to_string_lossy()
+            command_name()
         ));
     }
 }

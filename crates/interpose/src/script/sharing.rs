@@ -4,12 +4,14 @@
 //! its own, at a stale offset, where several processes shared one: `exec >log`. So the rank notes each as it does its own,
 //! opens it again once, where it was left, and `regrow __finish` gives that to all who had it.
 
-use super::family;
 use crate::Session;
-use crate::files::{Found, Kept, keep_for_script, locks_shown_by, show};
-use crate::syscall::{Syscall, borrow};
+use crate::files::{Found, Kept, keep_for_script, locks_shown_by};
 use libc::AT_FDCWD;
 use regrow_shm::fd;
+use regrow_sys::paths::show;
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::{self, flags_and_offset, path_of};
+use regrow_sys::{Syscall, borrow, raw};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, OFlags, SeekFrom};
 use std::os::fd::{OwnedFd, RawFd};
@@ -80,33 +82,23 @@ impl Named {
 }
 
 pub fn descriptors(pid: u32) -> impl Iterator<Item = RawFd> {
-    let entries = rustix::fs::open(format!("/proc/{pid}/fd"), OFlags::CLOEXEC, rustix::fs::Mode::empty());
-    let entries = entries.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();
-    let fds = entries.filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok());
-    fds.filter(|fd| !fd::UNCAPTURED.contains(fd))
-}
-
-pub fn flags_and_offset((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
-    let text = String::from_utf8(family::read(pid, &format!("fdinfo/{fd}"))).ok()?;
-    let field = |name| text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    let flags = u32::from_str_radix(field("flags:")?, 8).ok()? & !OFlags::CLOEXEC.bits();
-    Some((flags, field("pos:")?.parse().ok()?))
+    procfs::list(&format!("/proc/{pid}/fd")).map(|fd| fd as RawFd).filter(|fd| !fd::UNCAPTURED.contains(fd))
 }
 
 /// The flags and offset of a directory, or of a regular file that has a name.
 pub fn describe((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
     let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
     let kind = FileType::from_raw_mode(status.st_mode);
-    let has_name = !super::nameless::is_deleted(&status, &family::link(pid, &format!("fd/{fd}")));
+    let has_name = !super::nameless::is_deleted(&status, &procfs::link(pid, &format!("fd/{fd}")));
     ((kind.is_file() || kind.is_dir()) && has_name).then(|| flags_and_offset((pid, fd)))?
 }
 
 /// The name of the pipe, unless it has one in a directory or is the daemon's.
 pub fn pipe_at((pid, fd): (u32, RawFd)) -> Option<Vec<u8>> {
-    let name = Some(family::link(pid, &format!("fd/{fd}"))).filter(|it| it.starts_with(b"pipe:"))?;
+    let name = Some(procfs::link(pid, &format!("fd/{fd}"))).filter(|it| it.starts_with(b"pipe:"))?;
     let is_input =
         super::board().input().is_some_and(|[_, inode]| name == format!("pipe:[{inode}]").as_bytes());
-    (!is_input && !fd::OUTPUTS.map(crate::files::path_of).contains(&name)).then_some(name)
+    (!is_input && !fd::OUTPUTS.map(path_of).contains(&name)).then_some(name)
 }
 
 /// Its descriptors of such pipes that it only writes to. An ancestor's image leaves those to the rank.
@@ -150,14 +142,14 @@ pub fn output_shared_with_rank(pid: u32) -> Option<String> {
         descriptors(pid).filter_map(move |fd| {
             let flags = describe((pid, fd))?.0 as i32;
             let has_place = flags & libc::O_ACCMODE != libc::O_RDONLY && flags & libc::O_APPEND == 0;
-            has_place.then(|| ((pid, fd), family::link(pid, &format!("fd/{fd}"))))
+            has_place.then(|| ((pid, fd), procfs::link(pid, &format!("fd/{fd}"))))
         })
     };
-    let own = Vec::from_iter(outputs(crate::threads::real_pid() as u32));
+    let own = Vec::from_iter(outputs(real_pid() as u32));
     let is_shared = |(at, path): &(_, Vec<u8>)| {
         own.iter().any(|it| it.1 == *path && are_distinct(it.0, *at) != Some(true))
     };
-    outputs(pid).find(is_shared).map(|it| crate::files::show(&it.1).into())
+    outputs(pid).find(is_shared).map(|it| show(&it.1).into())
 }
 
 impl Session<'_> {
@@ -165,7 +157,7 @@ impl Session<'_> {
     pub(super) fn find_named(&mut self, ancestors: &[u32]) -> Result<Vec<Named>, String> {
         let (own, mut all) = (self.outside.files.placeholders(), Vec::<Named>::new());
         for (place, &pid) in ancestors.iter().enumerate() {
-            let unknown = |what| format!("{what} of `{}` cannot be identified", family::name(pid));
+            let unknown = |what| format!("{what} of `{}` cannot be identified", procfs::name(pid));
             let found = self.identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
             let found = found.ok_or_else(|| unknown("the working directory"))?;
             all.push(Named::new(found, None, (place, pid, AT_FDCWD)));
@@ -259,8 +251,7 @@ impl Command {
 
     pub fn exec(&self) -> rustix::io::Errno {
         let (list, empty) = (self.arguments.as_ptr(), &raw const self.arguments[self.arguments.len() - 1]);
-        let failed =
-            crate::syscall::raw(libc::SYS_execve, [self.arguments[0], list as usize, empty as usize, 0]);
+        let failed = raw(libc::SYS_execve, [self.arguments[0], list as usize, empty as usize, 0]);
         rustix::io::Errno::from_raw_os_error(-failed as i32)
     }
 }

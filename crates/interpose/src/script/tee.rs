@@ -4,16 +4,19 @@
 //! and from then on also writes what it prints to the same files, as it would to any of its own.
 //! A process above it that has the pipe too, as in `/usr/bin/time program | tee log`, does likewise, and goes first.
 
-use super::sharing::{descriptors, flags_and_offset};
+use super::sharing::descriptors;
 use super::{board, family};
 use crate::Session;
 use crate::children::pipes;
-use crate::files::{bytes_written_by, path_of, replace_descriptor, show};
+use crate::files::{bytes_written_by, replace_descriptor};
 use crate::route::make;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
 use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write, SYS_writev};
 use regrow_shm::{clock, fd};
+use regrow_sys::paths::show;
+use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::procfs::{self, flags_and_offset, path_of};
+use regrow_sys::{Returned, Syscall, borrow, failure};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, WaitOptions};
 use std::ffi::CString;
@@ -39,7 +42,7 @@ fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     let deadline = clock() + PATIENCE;
     (0..).take_while(|&count| count < 2 || clock() < deadline).find_map(|_| {
         attempt().or_else(|| {
-            let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+            sleep(NAP);
             None
         })
     })
@@ -49,19 +52,19 @@ fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
 fn reader_of(pipe: &[u8], line: &[u32]) -> Option<u32> {
     let is_reading = |pid| {
         // A companion polls in place of reading.
-        let place = String::from_utf8_lossy(&family::read(pid, "wchan")).into_owned();
+        let place = String::from_utf8_lossy(&procfs::read(pid, "wchan")).into_owned();
         place.ends_with("pipe_read") || place.contains("poll") && !line.contains(&pid)
     };
     eventually(|| {
-        let mut children = line.iter().flat_map(|&pid| family::children(pid));
-        let reader = children.find(|&pid| family::link(pid, "fd/0") == pipe);
-        let has_settled = |pid| !family::link(pid, "exe").ends_with(b"sh") || is_reading(pid);
+        let mut children = line.iter().flat_map(|&pid| procfs::children(pid));
+        let reader = children.find(|&pid| procfs::link(pid, "fd/0") == pipe);
+        let has_settled = |pid| !procfs::link(pid, "exe").ends_with(b"sh") || is_reading(pid);
         reader.map_or_else(|| line.iter().any(|&pid| is_reading(pid)), has_settled).then_some(reader)
     })?
 }
 
 fn holding(pid: u32, pipe: &[u8]) -> Vec<RawFd> {
-    descriptors(pid).filter(|fd| family::link(pid, &format!("fd/{fd}")) == pipe).collect()
+    descriptors(pid).filter(|fd| procfs::link(pid, &format!("fd/{fd}")) == pipe).collect()
 }
 
 fn has_log(pid: u32) -> bool {
@@ -70,7 +73,7 @@ fn has_log(pid: u32) -> bool {
 
 /// Where that process of the script has the log, if this is to get what it writes to `fd`.
 pub fn log_for(pid: u32, fd: RawFd) -> Option<RawFd> {
-    (has_log(pid) && family::link(pid, &format!("fd/{fd}")) == path_of(fd::OUTPUTS[0])).then_some(LOG)
+    (has_log(pid) && procfs::link(pid, &format!("fd/{fd}")) == path_of(fd::OUTPUTS[0])).then_some(LOG)
 }
 
 /// That process is about to run `program`, or to go on with it, where nothing copies what it prints.
@@ -102,7 +105,7 @@ impl Tee {
         if line[1..].iter().any(is_unfit) {
             return None;
         }
-        let own = line.iter().position(|&pid| pid == threads::real_pid() as u32)?;
+        let own = line.iter().position(|&pid| pid == real_pid() as u32)?;
         let is_in_the_way =
             |pid: &u32| *pid != tee.pid && !line[..=own].contains(pid) && !holding(*pid, &pipe).is_empty();
         eventually(|| (!line.iter().chain(&family::beside(true)).any(is_in_the_way)).then_some(()))?;
@@ -112,9 +115,9 @@ impl Tee {
     fn at_end_of(pipe: &[u8], line: &[u32]) -> Option<Tee> {
         let pid = reader_of(pipe, line)?;
         // This is empty for a moment in `exec`.
-        let line = eventually(|| Some(family::read(pid, "cmdline")).filter(|line| line.ends_with(b"\0")))?;
+        let line = eventually(|| Some(procfs::read(pid, "cmdline")).filter(|line| line.ends_with(b"\0")))?;
         let mut words = line[..line.len() - 1].split(|&byte| byte == 0);
-        let prints_to_console = family::link(pid, "fd/1") == path_of(fd::OUTPUTS[0]);
+        let prints_to_console = procfs::link(pid, "fd/1") == path_of(fd::OUTPUTS[0]);
         if words.next()?.rsplit(|&byte| byte == b'/').next()? != b"tee" || !prints_to_console {
             return None;
         }
@@ -130,7 +133,7 @@ impl Tee {
                 }
                 [b'/', ..] => tee.files.push(CString::new(word).ok()?),
                 _ => {
-                    tee.files.push(CString::new([&family::link(pid, "cwd"), &b"/"[..], word].concat()).ok()?)
+                    tee.files.push(CString::new([&procfs::link(pid, "cwd"), &b"/"[..], word].concat()).ok()?)
                 }
             }
         }
@@ -146,12 +149,12 @@ pub fn take_over_from_tee() {
         replace_descriptor(fd::OUTPUTS[0], fd);
         pipes::copy_to_logs(fd);
     }
-    if eventually(|| family::link(tee.pid, "exe").is_empty().then_some(())).is_some() {
+    if eventually(|| procfs::link(tee.pid, "exe").is_empty().then_some(())).is_some() {
         // After `exec > >(tee log); exec program` it is the rank's child.
         let _ = rustix::process::waitpid(Pid::from_raw(tee.pid as i32), WaitOptions::empty());
     }
     // The script's processes append to it meanwhile.
-    let appends = tee.appends || family::ancestors(threads::real_pid() as u32).into_iter().any(has_log);
+    let appends = tee.appends || family::ancestors(real_pid() as u32).into_iter().any(has_log);
     for path in tee.files {
         let flags = libc::O_WRONLY | libc::O_CLOEXEC | if appends { libc::O_APPEND } else { 0 };
         // SAFETY: the path is a string, and the descriptor is ours. These go through the C library so as to be recorded.
@@ -175,9 +178,7 @@ pub(super) fn take_over_in_script() {
     let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE;
     let Ok(log) = rustix::fs::open(&tee.files[0], flags, Mode::from_raw_mode(0o666)) else { return };
     replace_descriptor(log.as_raw_fd(), LOG);
-    holding(threads::real_pid() as u32, &pipe)
-        .into_iter()
-        .for_each(|fd| replace_descriptor(fd::OUTPUTS[0], fd));
+    holding(real_pid() as u32, &pipe).into_iter().for_each(|fd| replace_descriptor(fd::OUTPUTS[0], fd));
 }
 
 /// The error for a call that would bypass the log, or close it. The callers then write, or close one descriptor at a time.

@@ -3,11 +3,13 @@
 
 use super::image::{self, Taken};
 use super::sharing::{descriptors, outlets};
-use super::{board, companions, end_incarnation, family, members};
+use super::{board, companions, family, members};
 use crate::fence::{self, Fence};
 use crate::files::{Place, ProcessLocks};
-use crate::syscall::{Returned, Syscall};
 use libc::*;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::{real_pid, sleep, thread};
+use regrow_sys::{Returned, Syscall, end_incarnation, procfs};
 use rustix::process::{Pid, Signal};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -62,7 +64,7 @@ fn is_untrapped_bash(wait: Syscall) -> bool {
     // SAFETY: the name ends with a NUL.
     let for_reset = || unsafe { dlsym(RTLD_DEFAULT, c"termsig_sighandler".as_ptr()) } as usize;
     wait.int(2) == 0
-        && family::link(crate::threads::real_pid() as u32, "exe").ends_with(b"/bash")
+        && procfs::link(real_pid() as u32, "exe").ends_with(b"/bash")
         && (before == SIG_DFL || before == for_exit && mask != 0 || before == for_reset())
 }
 
@@ -84,11 +86,11 @@ fn heed_interrupt(signal: i32) {
 /// Comes before each call. A captured process that acts before the rank has left has been sent a signal, and runs a
 /// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
 pub fn forestall(call: Syscall, place: Option<Place>) {
-    let is_beside_wait = WAITING_THREAD.load(Relaxed) != crate::threads::thread()
+    let is_beside_wait = WAITING_THREAD.load(Relaxed) != thread()
         && (has_image() || is_this_process(&WITHDRAWING_PROCESS) && !IS_WITHDRAWING.get());
     if is_beside_wait && reaches_outside(call, place) {
         return withdraw_image();
-    } else if CAPTURED_THREAD.load(Relaxed) != crate::threads::thread() || !has_effect(call, place) {
+    } else if CAPTURED_THREAD.load(Relaxed) != thread() || !has_effect(call, place) {
         return;
     }
     CAPTURED_THREAD.store(0, Relaxed);
@@ -99,9 +101,9 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
         return withdraw_image();
     }
     if has_trap() {
-        let _ = rustix::thread::nanosleep(&SHUTDOWN.try_into().expect("it is short"));
-        let own = crate::threads::real_pid() as u32;
-        let is_below = |rank| !family::link(rank, "exe").is_empty() && family::ancestors(rank).contains(&own);
+        sleep(SHUTDOWN);
+        let own = real_pid() as u32;
+        let is_below = |rank| !procfs::link(rank, "exe").is_empty() && family::ancestors(rank).contains(&own);
         if board().has_rank_left() {
             return;
         } else if board().rank_process().is_some_and(is_below) {
@@ -132,7 +134,7 @@ pub fn has_image() -> bool {
 
 fn is_this_process(process: &AtomicI32) -> bool {
     let process = process.load(SeqCst);
-    process != 0 && process == crate::threads::real_pid()
+    process != 0 && process == real_pid()
 }
 
 /// Whether this `kill` is for a monitor that a restore has left out. The script would take an error for its own failure.
@@ -142,10 +144,10 @@ pub fn ends_lost_child(call: Syscall) -> bool {
 
 /// Comes before `kill`. A rank that its own script ends has not failed, and must not be restarted.
 pub fn note_signal(call: Syscall) {
-    let (target, signal, own) = (call.int(0), call.int(1), crate::threads::real_pid());
+    let (target, signal, own) = (call.int(0), call.int(1), real_pid());
     heed_interrupt(signal);
     let is_ending = [SIGHUP, SIGINT, SIGQUIT, SIGABRT, SIGKILL, SIGALRM, SIGTERM].contains(&signal);
-    let is_alive = |&rank: &u32| is_ending && !family::link(rank, "exe").is_empty();
+    let is_alive = |&rank: &u32| is_ending && !procfs::link(rank, "exe").is_empty();
     let Some(rank) = board().rank_process().filter(is_alive) else { return };
     let group = |pid: i32| rustix::process::getpgid(Pid::from_raw(pid)).ok().map(Pid::as_raw_pid);
     let is_aimed = match target {
@@ -156,10 +158,10 @@ pub fn note_signal(call: Syscall) {
         _ => group(rank as i32) == target.checked_neg(),
     };
     // Otherwise this is the trap for `EXIT` of a script that has been sent a signal itself.
-    let is_meant = CAPTURED_THREAD.load(Relaxed) != crate::threads::thread()
+    let is_meant = CAPTURED_THREAD.load(Relaxed) != thread()
         || IS_CROWDED.load(Relaxed)
         || has_trap()
-        || family::name(own as u32) == "timeout";
+        || procfs::name(own as u32) == "timeout";
     // A `SIGTERM` from outside that the script passes on may be a shutdown's, which the job has to survive.
     if is_aimed && is_meant && !board().is_terminated() {
         board().note_ending_signal(signal);
@@ -286,24 +288,24 @@ pub fn lengthen(nap: &mut Duration) -> rustix::thread::Timespec {
 fn leave_image() -> bool {
     // A busy daemon may be later than the rank in saying where the line of ancestors ends.
     let Some(rank) = board().first_process().and(board().rank_process()) else { return false };
-    let own = crate::threads::real_pid() as u32;
+    let own = real_pid() as u32;
     let ancestors = family::ancestors(rank);
     let place = ancestors.iter().position(|&pid| pid == own);
     let Some(place) = place.filter(|_| ENDED_CHILD.load(Relaxed) == 0) else { return true };
     // This may be a Python that was the rank until its child took over.
     crate::threads::close();
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
     die_with_parent();
     super::tee::take_over_in_script();
     super::alarm::publish();
-    let mut others = family::children(own);
+    let mut others = procfs::children(own);
     let digest = digest(&others);
     let is_parent = others.extract_if(.., |child| *child == above_rank).count() == 1;
     // The capture makes calls of its own.
     CAPTURED_THREAD.store(0, Relaxed);
-    WAITING_THREAD.store(crate::threads::thread(), Relaxed);
+    WAITING_THREAD.store(thread(), Relaxed);
     CAPTURED_PROCESS.store(own as i32, Relaxed);
     let ids = [&[rank], &ancestors[..]].concat();
     let published = match is_parent {
@@ -314,7 +316,7 @@ fn leave_image() -> bool {
     };
     IS_CROWDED.store(!others.is_empty(), Relaxed);
     if is_parent && published.is_some() {
-        CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
+        CAPTURED_THREAD.store(thread(), Relaxed);
     }
     if let Some(file) = published {
         image::publish(file);
@@ -331,7 +333,7 @@ fn leave_image() -> bool {
 pub fn die_with_parent() {
     let parent = rustix::process::getppid().map_or(0, |pid| pid.as_raw_pid() as u32);
     let is_known = rustix::fs::stat(format!("/proc/{parent}/task/{parent}/children")).is_ok();
-    if !is_known || family::children(parent).contains(&(rustix::process::getpid().as_raw_pid() as u32)) {
+    if !is_known || procfs::children(parent).contains(&(rustix::process::getpid().as_raw_pid() as u32)) {
         let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
     }
 }
@@ -339,7 +341,7 @@ pub fn die_with_parent() {
 /// `None` in the restored process. The `ids` are those of the rank and its ancestors.
 fn capture(child: i32, others: &[u32], digest: &str, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
     let kind = if others.is_empty() { IMAGE } else { CROWDED };
-    match image::take(kind, digest, &outlets(crate::threads::real_pid() as u32)) {
+    match image::take(kind, digest, &outlets(real_pid() as u32)) {
         Taken::Original(file) => file,
         Taken::Restored => {
             members::note_return();
@@ -358,8 +360,8 @@ fn capture(child: i32, others: &[u32], digest: &str, ids: &[u32], locks: Process
 
 /// The image that the rank has would lose or repeat what this process does next. Its next wait leaves another.
 pub fn withdraw_image() {
-    let _lifted = crate::lift_limits();
-    WITHDRAWING_PROCESS.store(crate::threads::real_pid(), SeqCst);
+    let _lifted = lift_limits();
+    WITHDRAWING_PROCESS.store(real_pid(), SeqCst);
     CAPTURED_PROCESS.store(0, SeqCst);
     image::withdraw();
     let was_withdrawing = IS_WITHDRAWING.replace(true);

@@ -1,7 +1,8 @@
 //! Names for threads that are the same in replay. Their ids are not, and a race with `malloc` may decide their addresses.
 
-use super::{is_inside, is_open, is_recorded_thread, thread};
-use crate::syscall::Syscall;
+use super::{is_inside, is_open, is_recorded_thread};
+use regrow_sys::Syscall;
+use regrow_sys::process::thread;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;

@@ -7,6 +7,7 @@
 
 use super::{order, values};
 use regrow_protocol::receipt::Receipt;
+use regrow_sys::process::sleep;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -88,7 +89,7 @@ pub(super) fn lock<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn nap() {
-    let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
+    sleep(Duration::from_micros(100));
 }
 
 /// The same for a thread that is about to make a note or follow one.

@@ -5,8 +5,8 @@
 
 use super::names::{self, Name};
 use super::notes::{self, Budget, MOST_IN_NOTE};
-use crate::syscall::{Returned, Syscall, buffer};
 use regrow_snapshot::running_time;
+use regrow_sys::{Returned, Syscall, buffer};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;

@@ -4,7 +4,7 @@ use super::coding::Change;
 use super::places::Place;
 use super::readings::Glance;
 use crate::Session;
-use crate::syscall::Syscall;
+use regrow_sys::Syscall;
 use serde::{Deserialize, Serialize};
 use std::array::from_fn;
 use std::time::Duration;

@@ -7,7 +7,7 @@ use super::readings::Source;
 use super::{if_recorded, timeline, unrecorded};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
+use regrow_sys::{Returned, Syscall};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::sync::OnceLock;

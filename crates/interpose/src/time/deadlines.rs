@@ -4,9 +4,9 @@
 use super::readings::Source;
 use super::waits::{attempt, note_sleep};
 use super::{UPTIMES, machine_clock, places, second_threads, source_of, timeline, timespec, unrecorded};
-use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
 use regrow_snapshot::{Attempt, running_time};
+use regrow_sys::{Returned, Syscall, failure};
 use rustix::fs::{Mode, OFlags};
 use rustix::time::{ClockId, Timespec};
 use std::ffi::CStr;

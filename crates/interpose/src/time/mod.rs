@@ -32,11 +32,12 @@ pub use waits::{end_of_long_sleep, wait_through_checkpoints};
 use crate::files::trail;
 use crate::files::turns::{self, Step};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::{Session, identity};
 use places::Place;
 use readings::Source;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall};
 use rustix::time::{ClockId, Timespec};
 use std::arch::naked_asm;
 use std::ffi::{c_int, c_void};
@@ -113,7 +114,7 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
         libc::CLOCK_THREAD_CPUTIME_ID => Some((Source::Thread, Duration::ZERO)),
         // Such an id is the complement of a pid or a tid, followed by three bits that say what is measured.
         ..0 if threads::is_rank() => match (!(clock >> 3), clock & 7) {
-            (pid, OF_PROCESS) if [0, identity::getpid(), threads::real_pid()].contains(&pid) => {
+            (pid, OF_PROCESS) if [0, identity::getpid(), real_pid()].contains(&pid) => {
                 Some((Source::Process, Duration::ZERO))
             }
             (tid, OF_THREAD) if identity::is_own_thread(tid) => Some((Source::Thread, Duration::ZERO)),

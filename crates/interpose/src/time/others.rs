@@ -3,8 +3,8 @@
 use super::{if_recorded, timespec};
 use crate::identity;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
 use regrow_snapshot::revived;
+use regrow_sys::{Returned, Syscall};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -6,9 +6,9 @@ use super::count::Count;
 use super::places::{self, Place, Places};
 use super::{Used, deadlines, teams, timeline, timeval, unrecorded};
 use crate::Session;
-use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome};
+use regrow_sys::{Syscall, raw};
 use rustix::time::Timespec;
 use std::time::Duration;
 
@@ -306,7 +306,7 @@ pub fn measure(source: Source, now: u64) -> [u64; 2] {
 /// The vDSO would make the same system call, from where the [gate](crate::gate) traps it.
 fn processor_time(clock: libc::clockid_t) -> u64 {
     let mut time = Timespec::default();
-    crate::syscall::raw(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize, 0, 0]);
+    raw(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize, 0, 0]);
     nanoseconds(time.try_into().unwrap_or_default())
 }
 

@@ -4,9 +4,9 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::waits::{attempt, wait_through_checkpoints};
-use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
 use regrow_snapshot::{Attempt, running_time};
+use regrow_sys::{Returned, Syscall, failure};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 

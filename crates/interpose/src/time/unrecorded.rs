@@ -4,9 +4,10 @@
 
 use super::readings::{SOURCES, Source, measure};
 use super::{timeline, timeval};
-use crate::syscall::{Returned, Syscall};
 use crate::threads;
 use regrow_snapshot::revived;
+use regrow_sys::process::thread_id;
+use regrow_sys::{Returned, Syscall};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -77,7 +78,7 @@ pub fn usage() -> [Duration; 2] {
 
 /// What this thread had used before the process was restored.
 pub fn earlier_times() -> revived::Times {
-    if revived::are_any() { revived::earlier_times(rustix::thread::gettid().as_raw_pid()) } else { [0; 3] }
+    if revived::are_any() { revived::earlier_times(thread_id()) } else { [0; 3] }
 }
 
 /// `getrusage` of this thread, with [`earlier_times`] added.

@@ -4,9 +4,9 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::{timespec, timeval};
-use crate::syscall::{Returned, Syscall};
 use libc::*;
 use regrow_snapshot::{Attempt, running_time};
+use regrow_sys::{Returned, Syscall, failure};
 use rustix::time::Timespec;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -126,11 +126,11 @@ fn duration(time: Option<Timespec>) -> Option<Duration> {
 }
 
 fn sleep_for_processor_time(call: Syscall) -> Returned {
-    let Some(mut left) = call.input::<Timespec>(2) else { return crate::syscall::failure(EFAULT) };
+    let Some(mut left) = call.input::<Timespec>(2) else { return failure(EFAULT) };
     let address = &raw mut left as usize;
     loop {
         if let Some(result) = attempt(Attempt::begin(), call.with(2, address).with(3, address)) {
-            if result == crate::syscall::failure(EINTR) {
+            if result == failure(EINTR) {
                 call.output(3, left);
             }
             return result;

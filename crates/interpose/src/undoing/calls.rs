@@ -2,8 +2,8 @@
 
 use crate::changes::{self, ByPath, request};
 use crate::files::{Place, parts};
-use crate::syscall::{Syscall, borrow};
 use libc::*;
+use regrow_sys::{Syscall, borrow};
 use regrow_undo::{Access, At, Length, Move, UndoRecorder};
 use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
@@ -134,8 +134,7 @@ fn written(fd: RawFd, at: Option<u64>, len: u64, how: i32) -> Range<u64> {
 }
 
 fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Result<()> {
-    let at =
-        |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
+    let at = |directory: RawFd, path| At(regrow_sys::at(directory), call.path(path));
     let path = at(place.directory, place.argument);
     let Some(change) = changes::by_path(call, place) else { return Ok(()) };
     if let ByPath::Open(flags) = change {

@@ -14,8 +14,9 @@ pub mod unsynced;
 
 use crate::Session;
 use crate::outage::is_outage;
-use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
+use regrow_sys::paths::parent;
+use regrow_sys::{Syscall, borrow};
 use regrow_undo::UndoRecorder;
 use rustix::io::{Errno, Result};
 use std::ops::Range;
@@ -41,7 +42,7 @@ fn with_recorder(
 /// A job directory that is missing has been renamed, or its file system is being mounted again.
 pub(crate) fn as_outage_if_away(board: &Board<BorrowedFd>, errno: Errno) -> Errno {
     // An empty directory may be in its place, as a mount point is. Every job directory has this one.
-    let is_away = || rustix::fs::stat([crate::files::parent(&board.undo()), b"/legs"].concat()).is_err();
+    let is_away = || rustix::fs::stat([parent(&board.undo()), b"/legs"].concat()).is_err();
     if errno != Errno::NOENT || !is_away() {
         return errno;
     }

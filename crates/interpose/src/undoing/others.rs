@@ -5,10 +5,13 @@ use super::{calls, complaint, with_recorder};
 use crate::files::pinned::Pinned;
 use crate::files::{trail, writing_through};
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::unwatched::program_of;
 use libc::*;
 use regrow_shm::{Board, clock, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{file_name, show};
+use regrow_sys::process::{command_name, sleep};
+use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
 use regrow_undo::{At, UndoRecorder};
 use rustix::fs::{CWD, FlockOperation, Mode, OFlags, SeekFrom};
 use std::cell::Cell;
@@ -38,7 +41,7 @@ pub struct Loan(());
 
 impl Loan {
     pub(super) fn begin() -> Loan {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         // A description of its own, whose locks last for as long as any descendant has it. Its offset tells them their family.
         let own = rustix::fs::open(c"/proc/self/fd/1004", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
         let lent = own.as_ref().map_or(fd::BOARD, |own| {
@@ -95,7 +98,7 @@ pub fn insist_on(claim: impl Fn() -> rustix::io::Result<()>) {
     match patiently(|_| claim()) {
         // A process that a rank has left running may outlive the job directory.
         Err(rustix::io::Errno::NOENT) if board.is_dismissed() => {}
-        Err(errno) => crate::script::halt_by(&board, &complaint(errno)),
+        Err(errno) => halt_by(&board, &complaint(errno)),
         Ok(()) => {}
     }
 }
@@ -223,7 +226,7 @@ pub fn await_any_lease(board: &Board<BorrowedFd>) {
         {
             let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
         }
-        let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+        sleep(NAP);
         board.wish_for_lease();
     }
 }
@@ -246,12 +249,13 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
         HAS_MAPPED.store(true, Relaxed);
     }
     let cut @ 1.. = board.cut() else { return None };
-    let name = || rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned();
+
     if board.is_dismissed() {
         // No resume brings this process back, and nothing tells its own work from what a rank will ask for again.
         // It is not ended by an error, since the job and its directory may be long gone.
         if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call, crate::route::place_of(call)) {
-            let what = format!("`{}`, which a rank had left running as it exited, changed files", name());
+            let what =
+                format!("`{}`, which a rank had left running as it exited, changed files", command_name());
             if with_recorder(&mut None, board, cut, &|recorder| recorder.before_unseen(what.clone())).is_ok()
             {
                 NOTED_CUT.store(cut, Relaxed);
@@ -261,7 +265,7 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     }
     let keep = |recorder: &mut UndoRecorder| match call.number {
         SYS_execve | SYS_execveat if acts_elsewhere(&program_of(call)) => {
-            let program = crate::files::show(&program_of(call)).into_owned();
+            let program = show(&program_of(call)).into_owned();
             recorder.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
         }
         SYS_mremap => crate::files::shared_file_at(call.args[0]).map_or(Ok(()), |(path, start)| {
@@ -290,12 +294,12 @@ fn keep_patiently(
         Ok(mut slot) => with_recorder(&mut slot, board, cut, keep),
         Err(_) => with_recorder(&mut None, board, cut, keep),
     });
-    kept.unwrap_or_else(|errno| crate::script::halt_by(board, &complaint(errno)))
+    kept.unwrap_or_else(|errno| halt_by(board, &complaint(errno)))
 }
 
 /// Whether this is one of the usual ways to run a command on another computer. A shell tries paths that do not exist.
 fn acts_elsewhere(program: &[u8]) -> bool {
-    let name = program.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    let name = file_name(program);
     ["ssh", "rsh", "srun", "sbatch", "qsub", "bsub"].iter().any(|it| it.as_bytes() == name)
         && rustix::fs::stat(program).is_ok()
 }

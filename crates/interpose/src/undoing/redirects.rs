@@ -1,8 +1,9 @@
 //! Makes the paths of a rank, its script and its children lead into the [stand-in for their `TMPDIR`](regrow_undo::redirects).
 
-use crate::files::{Place, path_of, second_place};
-use crate::syscall::{Returned, Syscall};
+use crate::files::{Place, second_place};
 use regrow_shm::Board;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, at, halt_by};
 use regrow_undo::redirects::Redirects;
 use std::cell::Cell;
 use std::ffi::CString;
@@ -65,7 +66,7 @@ fn redirects() -> Option<(Board<BorrowedFd<'static>>, &'static Redirects)> {
         Some((of, redirects)) if *of == leg => redirects,
         _ => {
             let redirects = crate::outage::patiently(|_| Redirects::read(&board.undo()))
-                .unwrap_or_else(|errno| crate::script::halt_by(&board, &super::complaint(errno)));
+                .unwrap_or_else(|errno| halt_by(&board, &super::complaint(errno)));
             let known = Box::leak(Box::new((leg, redirects)));
             KNOWN.store(known, Ordering::Release);
             &known.1
@@ -93,7 +94,7 @@ fn redirected(call: Syscall, place: Place) -> Option<CString> {
 /// For a call that a traced program is about to make with its own path.
 pub fn require_same_file(call: Syscall) {
     let id = |directory, path: &[u8]| {
-        let directory = if directory < 0 { rustix::fs::CWD } else { crate::syscall::borrow(directory) };
+        let directory = at(directory);
         rustix::fs::statat(directory, path, rustix::fs::AtFlags::empty())
             .ok()
             .map(|it| (it.st_dev, it.st_ino))
@@ -110,7 +111,7 @@ pub fn require_same_file(call: Syscall) {
 
 fn halt_for_old_path(path: &[u8]) {
     let Some((board, _)) = redirects() else { return };
-    crate::script::halt_by(
+    halt_by(
         &board,
         &format!(
             "a command has sought {} in a `TMPDIR` that has been replaced, and cannot be led to the new place",

@@ -7,8 +7,8 @@
 
 use crate::datagrams::{address, destination};
 use crate::route::is_server;
-use crate::syscall::Syscall;
 use libc::*;
+use regrow_sys::Syscall;
 use regrow_undo::UndoRecorder;
 use rustix::io::{Errno, Result};
 use std::net::{IpAddr, SocketAddr};
@@ -65,10 +65,7 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
         Some(Server::Remote(it)) => (&called[..], it.to_string()),
         None => return Ok(()),
     };
-    if !is_rank
-        && rustix::thread::name()
-            .is_ok_and(|name| ENQUIRERS.iter().any(|it| it.as_bytes() == name.to_bytes()))
-    {
+    if !is_rank && regrow_sys::process::is_command(&ENQUIRERS) {
         return Ok(());
     }
     recorder.before_asking(name, &format!("the job called the server at {shown}, and would do so again"))

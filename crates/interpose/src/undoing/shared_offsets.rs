@@ -2,9 +2,9 @@
 //! offset that a process has seen, so its write must land there. Those that write over a file's bytes therefore take turns.
 
 use crate::Session;
-use crate::syscall::{Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::{Syscall, borrow, failure};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 

@@ -1,9 +1,9 @@
 //! Shows a file that a resume has put back with the times of change and birth that it had at the archive.
 
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::{Returned, Syscall, borrow, buffer, halt_by};
 use regrow_undo::Moment;
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;
@@ -55,7 +55,7 @@ pub fn show_to_others(call: Syscall, result: Option<Returned>) -> Option<Returne
     // SAFETY: the kernel has just filled this buffer.
     let answer = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { len }) };
     if let Err(errno) = patiently(|_| show(&board, call.number, answer)) {
-        crate::script::halt_by(&board, &format!("JOB/undo cannot be read: {errno}. Mend that, and resume"));
+        halt_by(&board, &format!("JOB/undo cannot be read: {errno}. Mend that, and resume"));
     }
     Some(result)
 }

@@ -2,6 +2,8 @@
 
 use crate::files::inventory::{counts, viewer};
 use regrow_shm::Board;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::parent;
 use regrow_undo::unsynced::{Unsynced, UnsyncedList};
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,11 +22,11 @@ pub fn note(board: &Board<BorrowedFd>, path: &[u8], is_moved_directory: bool) {
     if is_listed(digest(path)) && !is_moved_directory || !counts(path) || viewer.disk_of(path).is_none() {
         return;
     }
-    let disk = rustix::fs::stat(crate::files::parent(path)).ok().map(|it| digest(&it.st_dev.to_le_bytes()));
+    let disk = rustix::fs::stat(parent(path)).ok().map(|it| digest(&it.st_dev.to_le_bytes()));
     if disk.is_some_and(is_listed) {
         return;
     }
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let entry = if is_moved_directory { Unsynced::Disk } else { Unsynced::Path }(path.into());
     if board.has_real_address() {
         board.note_own_disk_in_use();

@@ -2,12 +2,11 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::{Place, flags_of, parent, path_of};
-use crate::syscall::Syscall;
+use crate::files::{Place, flags_of};
 use libc::*;
-
-/// The kernel's limit.
-const MOST_LINKS: u32 = 40;
+use regrow_sys::Syscall;
+use regrow_sys::paths::{MOST_LINKS, parent};
+use regrow_sys::procfs::path_of;
 
 /// The kernel's own files are no part of the job's, and many differ with who asks.
 pub fn is_kernels(path: &[u8]) -> bool {

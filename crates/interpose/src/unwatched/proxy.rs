@@ -9,12 +9,12 @@ use super::paths::{in_kernel, is_kernels};
 use super::tracee::{Descriptor, PAGE, Tracee};
 use crate::files::{flags_of, trail};
 use crate::route::{self, make, place_of};
-use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::undoing::redirects::require_same_file;
 use Argument::*;
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload};
 use regrow_shm::{Board, fd};
+use regrow_sys::{Returned, Syscall, at, borrow, failure, procfs};
 use std::os::fd::BorrowedFd;
 
 /// A longer transfer is made in pieces.
@@ -103,8 +103,7 @@ struct Mirror {
 
 /// Calls are told apart by the names of their processes.
 fn take_name(tracee: Tracee) {
-    let _ = std::ffi::CString::new(crate::script::name_of(tracee.0 as u32))
-        .map(|it| rustix::thread::set_name(&it));
+    let _ = std::ffi::CString::new(procfs::name(tracee.0 as u32)).map(|it| rustix::thread::set_name(&it));
 }
 
 impl Mirror {
@@ -176,7 +175,7 @@ fn is_lent(board: &Board<BorrowedFd>) -> bool {
 
 /// Whether the program has a regular file or a directory of the job's there.
 fn has_file(tracee: Tracee, fd: i32) -> bool {
-    let path = crate::script::link(tracee.0 as u32, &format!("fd/{fd}"));
+    let path = procfs::link(tracee.0 as u32, &format!("fd/{fd}"));
     let (flags, link) = (rustix::fs::AtFlags::STATX_DONT_SYNC, format!("/proc/{}/fd/{fd}", tracee.0));
     let status = || rustix::fs::statx(rustix::fs::CWD, link, flags, rustix::fs::StatxFlags::TYPE);
     path.starts_with(b"/")
@@ -250,11 +249,7 @@ pub fn judge(
         | SYS_fadvise64 | SYS_readahead => Some(Verdict::Pass),
         // The tracer may be unable to enter its directory.
         SYS_getcwd => answer().or(Some(Verdict::Pass)),
-        SYS_getdents64
-            if crate::script::link(tracee.0 as u32, &format!("fd/{}", call.int(0))) == b"/proc" =>
-        {
-            None
-        }
+        SYS_getdents64 if procfs::link(tracee.0 as u32, &format!("fd/{}", call.int(0))) == b"/proc" => None,
         _ if route::takes_descriptor(call) => {
             if has_file(0) {
                 answer()
@@ -365,7 +360,7 @@ fn judge_path(
             verdict => Some(verdict),
         };
     };
-    let directory = if place.directory < 0 { rustix::fs::CWD } else { borrow(place.directory) };
+    let directory = at(place.directory);
     let status = || rustix::fs::statat(directory, path, rustix::fs::AtFlags::empty());
     let kind = status().map(|it| it.st_mode & S_IFMT);
     if kind.is_ok_and(|it| it != S_IFREG && it != S_IFDIR) || flags & O_TMPFILE == O_TMPFILE {

@@ -1,7 +1,8 @@
 //! The registers, memory and descriptors of a thread that has stopped for its tracer.
 
-use crate::syscall::{Returned, Syscall, raw};
 use libc::*;
+use regrow_sys::paths::show;
+use regrow_sys::{Returned, Syscall, borrow, procfs, raw};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use std::os::fd::{IntoRawFd, RawFd};
 
@@ -127,12 +128,8 @@ impl Tracee {
 
     /// A number in its `status`.
     pub fn status(self, name: &str, radix: u32) -> Option<u32> {
-        let status = crate::script::read(self.0 as u32, "status");
-        u32::from_str_radix(
-            crate::files::show(&status).lines().find_map(|it| it.strip_prefix(name))?.trim(),
-            radix,
-        )
-        .ok()
+        let status = procfs::read(self.0 as u32, "status");
+        u32::from_str_radix(show(&status).lines().find_map(|it| it.strip_prefix(name))?.trim(), radix).ok()
     }
 
     /// It shares the offset and the flags.
@@ -140,8 +137,6 @@ impl Tracee {
         let process =
             pidfd_open(Pid::from_raw(self.status("Tgid:", 10)? as i32)?, PidfdFlags::empty()).ok()?;
         let process = Descriptor(process.into_raw_fd());
-        Some(Descriptor(
-            pidfd_getfd(crate::syscall::borrow(process.0), fd, PidfdGetfdFlags::empty()).ok()?.into_raw_fd(),
-        ))
+        Some(Descriptor(pidfd_getfd(borrow(process.0), fd, PidfdGetfdFlags::empty()).ok()?.into_raw_fd()))
     }
 }

@@ -7,11 +7,12 @@
 
 use super::proxy::{self, Verdict};
 use super::tracee::Tracee;
-use crate::children::without_signals;
 use crate::files::trail;
-use crate::syscall::{Syscall, borrow, raw};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::masks::without_signals;
+use regrow_sys::process::{is_command, real_pid, thread_id};
+use regrow_sys::{Syscall, borrow, procfs, raw};
 use rustix::io::retry_on_intr;
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use std::collections::BTreeMap;
@@ -37,8 +38,7 @@ fn receive(socket: BorrowedFd) -> Option<i32> {
 }
 
 fn has_lent_board(tracee: Tracee) -> bool {
-    crate::script::link(tracee.0 as u32, &format!("fd/{}", fd::LENT_BOARD))
-        .starts_with(b"/memfd:regrow-board")
+    procfs::link(tracee.0 as u32, &format!("fd/{}", fd::LENT_BOARD)).starts_with(b"/memfd:regrow-board")
 }
 
 fn exit() -> ! {
@@ -82,21 +82,20 @@ pub fn summon(program: &[u8]) -> Option<()> {
         raw(SYS_close, [std::os::fd::IntoRawFd::into_raw_fd(theirs) as usize, 0, 0, 0]);
         // Where Yama rules, only an ancestor may trace a process unasked.
         raw(SYS_prctl, [PR_SET_PTRACER as usize, receive(ours.as_fd())? as usize, 0, 0]);
-        send(ours.as_fd(), rustix::thread::gettid().as_raw_pid())?;
+        send(ours.as_fd(), thread_id())?;
         receive(ours.as_fd()).map(drop)
     })
 }
 
 /// Call as a program starts, once it is watched. A tracer does not return.
 pub fn serve_if_summoned() {
-    let words = crate::script::is_command(&["sh"])
-        .then(|| crate::script::read(crate::threads::real_pid() as u32, "cmdline"));
+    let words = is_command(&["sh"]).then(|| procfs::read(real_pid() as u32, "cmdline"));
     let Some(program) = words.as_ref().and_then(|it| it.strip_prefix(WORDS)?.strip_suffix(b"\0")) else {
         return;
     };
     let Some(board) = Board::lent().or_else(Board::inherited) else { exit() };
     let seize = || {
-        send(borrow(0), crate::threads::real_pid())?;
+        send(borrow(0), real_pid())?;
         let tracee = Tracee(receive(borrow(0))?);
         (tracee.request(PTRACE_SEIZE, 0, OPTIONS as usize) == 0).then_some(())?;
         tracee.request(PTRACE_INTERRUPT, 0, 0);

@@ -8,10 +8,12 @@ use super::turn::{Pause, unless};
 use crate::files::claims::{Key, Log, key};
 use crate::files::location::Location;
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, borrow, raw, returned};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::{Board, clock};
+use regrow_sys::masks::without_signals;
+use regrow_sys::process::thread_id;
+use regrow_sys::{Returned, Syscall, borrow, halt_by, returned};
 use rustix::fs;
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -70,15 +72,6 @@ fn appended_by(call: Syscall) -> Option<(RawFd, Key)> {
     Some((fd, crate::outage::others::look_before(call, look).ok()??.key()))
 }
 
-/// No handler may append in the turn of its own thread, and few signals should end that thread in it.
-fn without_signals<T>(action: impl FnOnce() -> T) -> T {
-    let (all, mut mask) = (!(1u64 << (SIGSYS - 1)), 0u64);
-    raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const all as usize, &raw mut mask as usize, 8]);
-    let result = action();
-    raw(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const mask as usize, 0, 8]);
-    result
-}
-
 /// Runs `make`, which makes the `call` unless the lease has ended, and gives it a turn if it needs one.
 pub fn in_turn(
     board: &Board<BorrowedFd>,
@@ -88,7 +81,7 @@ pub fn in_turn(
     let may_meet_others = board.spans_hosts() && !crate::threads::is_rank();
     let Some((fd, file)) = may_meet_others.then(|| appended_by(call)).flatten() else { return make() };
     let (log, mut pause, mut waiter) = (Log::of_rank(board), Pause::default(), Waiter::default());
-    let own = format!("{}.{}.{}", namespace(), rustix::thread::gettid().as_raw_pid(), clock().as_nanos());
+    let own = format!("{}.{}.{}", namespace(), thread_id(), clock().as_nanos());
     let try_for_turn = |_| match fs::symlink(&own, log.turn_path(file)) {
         Err(Errno::EXIST) => Ok(log.holder_of_turn(file)? == own),
         linked => linked.map(|()| true),
@@ -109,6 +102,7 @@ pub fn in_turn(
             JOINED.set(file);
         }
         loop {
+            // No handler may append in the turn of its own thread, and few signals should end that thread in it.
             without_signals(|| {
                 if patiently(try_for_turn)? {
                     made = Some(append().unwrap_or_else(|errno| Some(returned(Err(errno)))));
@@ -128,7 +122,7 @@ pub fn in_turn(
     if let Err(errno) = take_turn()
         && !board.is_dismissed()
     {
-        crate::script::halt_by(board, &format!("a command cannot use the job directory: {errno}"));
+        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
     }
     made.unwrap_or_else(make)
 }

@@ -14,8 +14,9 @@
 use super::others::Waiter;
 use crate::Session;
 use crate::files::claims::{Claim, Key, Log, Stage, key};
-use crate::files::sleep;
 use regrow_shm::clock;
+use regrow_sys::paths::parent;
+use regrow_sys::process::sleep;
 use rustix::fs::{self, CWD, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::collections::BTreeMap;
@@ -111,7 +112,7 @@ impl Log {
 
     /// The same for a caller that has not just been refused.
     pub(super) fn holder_of_turn_now(&self, file: Key) -> Result<String> {
-        regrow_nfs::refresh_at(CWD, crate::files::parent(&self.turn_path(file)))?;
+        regrow_nfs::refresh_at(CWD, parent(&self.turn_path(file)))?;
         self.holder_of_turn(file)
     }
 

@@ -1,9 +1,10 @@
 //! Gives each call the [aliases](regrow_undo::own_disks::plain_name) of the files that it names.
 
-use super::{counts, is_command, named, viewer, with_lists};
-use crate::files::{change::at, is_in_system, second_place};
-use crate::syscall::Syscall;
+use super::{counts, named, viewer, with_lists};
+use crate::files::{is_in_system, second_place};
 use regrow_shm::Board;
+use regrow_sys::process::is_command;
+use regrow_sys::{Syscall, at};
 use regrow_undo::own_disks::Lists;
 use std::ffi::CString;
 

@@ -7,18 +7,19 @@
 //!
 //! A note lasts until its thread closes a descriptor, starts or awaits a program, or exits. So a run of writes needs one.
 
-use crate::files::change::at;
 use crate::files::claims::{Action, Claim, Key, Log, Origin, Unended, key};
 use crate::files::file_times::calendar;
 use crate::files::location::{Location, open_path};
 use crate::files::names::{Name, unless_absent};
 use crate::files::this_host;
 use crate::outage::patiently;
-use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_nfs::Process;
 use regrow_shm::Board;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::thread_id;
+use regrow_sys::{Syscall, at, borrow, halt_by};
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::Result;
@@ -31,12 +32,8 @@ thread_local! {
     static NOTED: Cell<(i32, Key)> = const { Cell::new((0, 0)) };
 }
 
-fn thread() -> i32 {
-    rustix::thread::gettid().as_raw_pid()
-}
-
 fn own_name(board: &Board<BorrowedFd>) -> Vec<u8> {
-    format!("helping/{}.{:x}.{}", board.rank(), this_host(), thread()).into()
+    format!("helping/{}.{:x}.{}", board.rank(), this_host(), thread_id()).into()
 }
 
 /// The path that the call changes, whether that is on an own disk, and the file if it has that open.
@@ -75,7 +72,7 @@ pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
     let Some((path, is_on_own_disk, file)) = subject.filter(|it| !it.1 || !board.has_real_address()) else {
         return;
     };
-    let noted = (thread(), key(&(&path, file)));
+    let noted = (thread_id(), key(&(&path, file)));
     // The calls that write the new note must not end it.
     if NOTED.take() == noted {
         return NOTED.set(noted);
@@ -87,12 +84,12 @@ pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
         claims: vec![Claim::whole(noted.1, Action::Write)],
     };
     let (log, bytes) = (Log::of_rank(board), postcard::to_stdvec(&(by, file)).expect("a Vec has room"));
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let flags = if is_on_own_disk { OFlags::empty() } else { OFlags::SYNC };
     if let Err(errno) = patiently(|_| log.write(log.open(&own_name(board), flags)?, &bytes))
         && !board.is_dismissed()
     {
-        crate::script::halt_by(board, &format!("a command cannot use the job directory: {errno}"));
+        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
     }
     NOTED.set(noted);
 }
@@ -104,7 +101,7 @@ pub fn end_helpers_change(call: Syscall) {
             || matches!(call.number, SYS_wait4 | SYS_waitid | SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork);
     if ends
         && NOTED.get().0 != 0
-        && NOTED.take().0 == thread()
+        && NOTED.take().0 == thread_id()
         && let Some(board) = Board::lent().or_else(Board::inherited)
     {
         // If this fails the note stays, which is safe.

@@ -18,15 +18,18 @@ pub use appends::MOST_SOUGHT;
 
 use super::effects::{Effect, State};
 use super::{BRIEF, last_read, last_read_if_shown, read_list};
+use crate::files::Files;
 use crate::files::claims::{Action, Claim, Log, Origin, Tick, Unended, frames, key};
 use crate::files::file_times::calendar;
 use crate::files::location::{Location, THOROUGH, reopen};
-use crate::files::{Files, join, parent, show, sleep};
-use crate::syscall::borrow;
 use crate::{Session, doubt};
 use appends::Tally;
 use fate::Fate;
 use regrow_shm::{Board, fd};
+use regrow_sys::borrow;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::{join, parent, show};
+use regrow_sys::process::sleep;
 use regrow_undo::fence::doubt_about_past;
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
@@ -313,7 +316,7 @@ impl Session<'_> {
             (Claim { key: self.key_of(fd), range, action: Action::Write }, false);
         for watch in &mut self.outside.files.remade.in_flight {
             if !watch.has_company && written.overlaps(&watch.record.claim) {
-                let _lifted = crate::lift_limits();
+                let _lifted = lift_limits();
                 if !watch.effect.is_overtaken() {
                     // Whatever has been read so far was right.
                     watch.unread = last_read_if_shown(fd).map(|read| (self.recorder.cut(), read));
@@ -338,7 +341,7 @@ impl Session<'_> {
         {
             return;
         }
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         for mut watch in std::mem::take(&mut self.outside.files.remade.in_flight) {
             if !is_ending && watch.is_over || self.review(&mut watch, is_ending) {
                 self.outside.files.remade.in_flight.push(watch);

@@ -2,7 +2,7 @@
 
 use crate::files::Files;
 use crate::files::file_times::calendar;
-use crate::syscall::Returned;
+use regrow_sys::Returned;
 use regrow_undo::identity::FileId;
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -6,6 +6,9 @@
 use crate::files::claims::{Key, key};
 use crate::route::renumbering::publish;
 use libc::makedev;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::procfs;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -22,8 +25,8 @@ struct Mounts(BTreeMap<Key, u64>);
 
 impl Mounts {
     fn read() -> Mounts {
-        let _lifted = crate::lift_limits();
-        Mounts::parse(&crate::script::read_at(b"/proc/thread-self/mountinfo"))
+        let _lifted = lift_limits();
+        Mounts::parse(&procfs::read_at(b"/proc/thread-self/mountinfo"))
     }
 
     fn parse(table: &[u8]) -> Mounts {
@@ -32,13 +35,7 @@ impl Mounts {
             let ((major, minor), point) = (fields.nth(2)?.split_once(':')?, fields.nth(1)?);
             Some((key(&point), makedev(major.parse().ok()?, minor.parse().ok()?)))
         };
-        Mounts(
-            crate::files::show(table)
-                .lines()
-                .filter(|it| !it.contains(" - autofs "))
-                .filter_map(mount)
-                .collect(),
-        )
+        Mounts(show(table).lines().filter(|it| !it.contains(" - autofs ")).filter_map(mount).collect())
     }
 
     fn names_of(&self, real: u64) -> Vec<Key> {

@@ -2,10 +2,13 @@
 //! the same path stands for it. The first receipt that has its number says where it is.
 
 use super::{Inode, examine, inode_of};
-use crate::files::location::{open_path, path_of};
-use crate::files::{moved, this_host};
-use crate::syscall::borrow;
+use crate::files::location::open_path;
+use crate::files::this_host;
 use regrow_shm::{Board, fd};
+use regrow_sys::borrow;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::moved;
+use regrow_sys::procfs::path_of;
 use regrow_undo::is_on_own_disk;
 use rustix::fs::{CWD, Mode, OFlags};
 use serde::{Deserialize, Serialize};
@@ -52,7 +55,7 @@ impl Numbers {
             Some((if it.real.0 == this_host() { it.real.1 } else { inode_at(&it.path)? }, it.shown))
         };
         let here = self.here.get_or_insert_with(|| {
-            let _lifted = crate::lift_limits();
+            let _lifted = lift_limits();
             self.known.values().filter_map(find).collect()
         });
         here.get(&real).copied().filter(|shown| self.taken.contains_key(shown))
@@ -77,7 +80,7 @@ impl Numbers {
         shown: Inode,
     ) -> Option<Sighting> {
         (self.own_disks.get(&real.0) != Some(&false) && may_move()).then_some(())?;
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         let file = [OFlags::NOFOLLOW, OFlags::empty()].into_iter().find_map(|flags| {
             let file =
                 rustix::fs::openat(directory, path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
@@ -128,7 +131,7 @@ impl Numbers {
     /// Live.
     fn prune(&mut self) {
         if self.known.len() > LEAST_PRUNED.max(2 * self.pruned_to) {
-            let _lifted = crate::lift_limits();
+            let _lifted = lift_limits();
             let gone = Vec::from_iter(self.known.keys().filter(|it| inode_at(it).is_none()).cloned());
             gone.iter().for_each(|path| self.forget(path));
             (self.pruned_to, self.here) = (self.known.len(), None);

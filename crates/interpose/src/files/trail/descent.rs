@@ -3,7 +3,7 @@
 //! Processes of one name often make the same look. One that took another's would leave that one to wait for good.
 
 use crate::files::claims::{Key, key};
-use crate::threads::real_pid;
+use regrow_sys::process::real_pid;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
 /// The process that the others describe. Its child has a copy of them, or shares them until `exec`.

@@ -5,15 +5,19 @@
 use super::step::{Answer, Kind, Stamp, Step, glance, source, stamp};
 use super::tape::{Deed, Former, NAP, Tape, Word};
 use super::{descent, present};
-use crate::children::{starts_thread, without_signals};
+use crate::children::starts_thread;
 use crate::files::location::{Location, refresh};
-use crate::files::{bytes_written_by, change, path_of, reopen, sleep};
+use crate::files::{bytes_written_by, reopen};
 use crate::route::{make, place_of, takes_descriptor};
-use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::others::{await_lease, is_child, own_family};
 use libc::*;
 use regrow_shm::{Board, clock, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::masks::without_signals;
+use regrow_sys::process::sleep;
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, at, borrow};
 use rustix::fs::{AtFlags, CWD, OFlags};
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -223,7 +227,7 @@ fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
         matches!(call.number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev) || source(call).is_some();
     // An append has no range, and its bytes could be another process's.
     let (fd, range) = changed_through_descriptor(call).filter(|it| is_write && !it.1.is_empty())?;
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     let file = reopen(fd, OFlags::RDONLY).ok()?;
     let len = refresh(&file).ok()?;
     if stamp(fd) == before {
@@ -272,6 +276,6 @@ pub fn keep_before_removal(board: &Board<BorrowedFd>, call: Syscall) {
     {
         let kept = tape.path_of_kept(board.incarnation(), file.stx_ino);
         // Without it a second run halts.
-        let _ = rustix::fs::linkat(change::at(place.directory), path, CWD, kept, AtFlags::empty());
+        let _ = rustix::fs::linkat(at(place.directory), path, CWD, kept, AtFlags::empty());
     }
 }

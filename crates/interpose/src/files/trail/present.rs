@@ -6,12 +6,12 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::step::is_followed_file;
-use crate::files::path_of;
-use crate::files::paths::components;
 use crate::route::{place_of, takes_descriptor};
-use crate::syscall::Syscall;
-use crate::threads::real_pid;
 use libc::*;
+use regrow_sys::Syscall;
+use regrow_sys::paths::components;
+use regrow_sys::process::real_pid;
+use regrow_sys::procfs::path_of;
 use std::os::fd::RawFd;
 
 const OF_MACHINE: &str = "cgroups cmdline cpuinfo devices driver filesystems meminfo mounts stat sys version";

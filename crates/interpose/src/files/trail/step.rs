@@ -3,16 +3,16 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::files::ask::Filled;
-use crate::files::change::at;
 use crate::files::claims::{Key, key};
 use crate::files::location::Location;
-use crate::files::paths::{components, filled_by, is_within, origin};
-use crate::files::pinned::start_of_last;
-use crate::files::{Place, flags_of, is_in_system, parts, path_of, second_place};
+use crate::files::paths::{filled_by, origin};
+use crate::files::{Place, flags_of, is_in_system, parts, second_place};
 use crate::route::place_of;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
+use regrow_sys::paths::{components, is_within, start_of_last};
+use regrow_sys::procfs::path_of;
+use regrow_sys::{Returned, Syscall, at, borrow, buffer};
 use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, status_with_true_times, system_of};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};

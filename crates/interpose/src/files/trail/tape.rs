@@ -11,9 +11,10 @@ use super::step::{Answer, Stamp};
 use crate::files::claims::{Key, Log, frame, frames};
 use crate::files::kernel_locks::set;
 use crate::files::lock_records::{Lock, Owner, Strength};
-use crate::files::{reopen, sleep};
-use crate::limits::despite_size_limit;
+use crate::files::reopen;
 use regrow_shm::Board;
+use regrow_sys::limits::{despite_size_limit, lift_limits};
+use regrow_sys::process::{real_pid, sleep};
 use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags, Result};
 use serde::{Deserialize, Serialize};
@@ -130,7 +131,7 @@ impl Tape<'_> {
     }
 
     fn place_of_descent() -> u64 {
-        DESCENTS.start + 8 * crate::threads::real_pid() as u64 % (DESCENTS.end - DESCENTS.start)
+        DESCENTS.start + 8 * real_pid() as u64 % (DESCENTS.end - DESCENTS.start)
     }
 
     pub fn hand_on_descent(&self, descent: Key) {
@@ -161,7 +162,7 @@ impl Tape<'_> {
     }
 
     pub fn await_turn(&self) -> Result<Turn> {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         let own = aside(reopen(self.0.0.as_raw_fd(), OFlags::RDWR)?)?;
         while !lock_first_byte(&own, Strength::Exclusive) {
             sleep(NAP);
@@ -309,7 +310,7 @@ impl Tape<'_> {
     }
 
     pub fn open(&self) -> Result<OwnedFd> {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         self.set(Word::HasFile, 1);
         aside(Log::of_rank(self.0).open(&self.name(self.0.incarnation()), OFlags::APPEND)?)
     }

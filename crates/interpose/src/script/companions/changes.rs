@@ -12,18 +12,21 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::fence::{self, Fence};
-use crate::files::{Place, bytes_written_by, flags_of, path_of, show, trail};
+use crate::files::{Place, bytes_written_by, flags_of, trail};
 use crate::outage::patiently;
-use crate::script::{await_lease_of_script, board, family, halt, may_change, named_file};
-use crate::syscall::{Syscall, borrow};
-use crate::threads::real_pid;
+use crate::script::{await_lease_of_script, board, halt, may_change, named_file};
 use libc::*;
 use regrow_shm::{Board, fd, is_plain_output};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::paths::show;
+use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::procfs::{self, path_of};
+use regrow_sys::{Syscall, borrow};
 use rustix::fs::{Mode, OFlags};
-use rustix::thread::Timespec;
 use std::os::fd::BorrowedFd;
+use std::time::Duration;
 
-const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
+const NAP: Duration = Duration::from_millis(2);
 
 /// Comes before each call by a script.
 pub fn before_call(call: Syscall, place: Option<Place>) {
@@ -40,14 +43,14 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
     else {
         return;
     };
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     if crate::background::is_trusted_to_go(real_pid() as u32) {
         return;
     }
     stand_still_if_rank_has_failed();
     // If the capture was for an archive, a resume has to take this back.
     while board().opened_epoch() < board().companions_epoch() {
-        let _ = rustix::thread::nanosleep(&NAP);
+        sleep(NAP);
         stand_still_if_rank_has_failed();
     }
     match extends_or_repeats(call) {
@@ -55,7 +58,7 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
         Some(false) if board().keeper().is_some() => halt(&format!(
             "`{}`, which runs beside it, has been restored and would write other bytes to {} than it had. Let the \
              program write that file",
-            family::name(real_pid() as u32),
+            procfs::name(real_pid() as u32),
             show(&path_of(call.int(0)))
         )),
         _ => raise(&what),
@@ -66,7 +69,7 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
 pub(super) fn before_signal(signal: i32) {
     let is_strangers = [SIGTERM, SIGHUP, SIGINT].contains(&signal) && board().terminator().is_none();
     if signal != SIGCHLD && signal != SIGCONT && !is_strangers && board().companions_epoch() != 0 {
-        let _lifted = crate::lift_limits();
+        let _lifted = lift_limits();
         if !crate::background::is_trusted_to_go(real_pid() as u32) {
             stand_still_if_rank_has_failed();
             raise("been sent a signal");
@@ -77,14 +80,14 @@ pub(super) fn before_signal(signal: i32) {
 /// A process that has the board `own` has used this id. If that is a companion's of another rank, it would take a failure
 /// for that one's end, so no checkpoint of that rank may be restored while it has any.
 pub fn note_watcher(own: &Board<BorrowedFd>, pid: u32) -> Option<()> {
-    let (link, _lifted) = (format!("fd/{}", fd::BOARD), crate::lift_limits());
-    family::link(pid, &link).starts_with(b"/memfd:regrow-board").then_some(())?;
+    let (link, _lifted) = (format!("fd/{}", fd::BOARD), lift_limits());
+    procfs::link(pid, &link).starts_with(b"/memfd:regrow-board").then_some(())?;
     let theirs = Board(
         rustix::fs::open(format!("/proc/{pid}/{link}"), OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
             .ok()?,
     );
     let is_other = theirs.job_id() == own.job_id() && theirs.rank() != own.rank() && !theirs.has_rank_left();
-    let mut line = std::iter::successors(Some(theirs.rank_process()?), |&pid| family::parent(pid));
+    let mut line = procfs::lineage(theirs.rank_process()?);
     (is_other && !theirs.is_companion_watched() && !line.any(|it| it == pid)).then_some(())?;
     theirs.note_companion_watched();
     if theirs.companions_epoch() != 0 {
@@ -98,7 +101,7 @@ pub fn note_watcher(own: &Board<BorrowedFd>, pid: u32) -> Option<()> {
 fn raise(what: &str) {
     let epoch = board().companions_epoch();
     if board().fenced_epoch() != epoch && !board().has_rank_left() {
-        let name = family::name(real_pid() as u32);
+        let name = procfs::name(real_pid() as u32);
         fence::raise(
             Fence::Companion,
             &format!(
@@ -113,15 +116,15 @@ fn raise(what: &str) {
 /// A filter would take the rank's death for the end of its input, and a monitor for its cue.
 pub(super) fn stand_still_if_rank_has_failed() {
     let has_failed = || {
-        board().rank_process().is_some_and(|rank| !family::is_alive(rank))
+        board().rank_process().is_some_and(|rank| !procfs::is_alive(rank))
             && !(board().has_rank_left() || board().is_script_ending_rank() || board().abort().is_some())
             && !board().is_dismissed()
     };
     while board().companions_epoch() != 0 && has_failed() {
-        if board().first_process().is_some_and(|first| !family::is_alive(first)) && has_failed() {
+        if board().first_process().is_some_and(|first| !procfs::is_alive(first)) && has_failed() {
             let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
         }
-        let _ = rustix::thread::nanosleep(&NAP);
+        sleep(NAP);
     }
 }
 

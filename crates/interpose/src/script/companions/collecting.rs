@@ -9,10 +9,11 @@ use crate::Session;
 use crate::fence;
 use crate::files::{Found, locks_shown_by};
 use crate::script::image::{self, REFUSAL};
-use crate::script::sharing::{are_distinct, describe, descriptors, flags_and_offset, pipe_at};
+use crate::script::sharing::{are_distinct, describe, descriptors, pipe_at};
 use crate::script::{board, family, joining, members, nameless};
-use crate::threads::real_pid;
 use regrow_shm::{Life, MOST_MEMBERS, Member, clock, fd};
+use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::procfs::{self, flags_and_offset};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use std::os::fd::{OwnedFd, RawFd};
@@ -99,14 +100,14 @@ fn copy_pipe(at: Where) -> rustix::io::Result<(usize, Vec<u8>)> {
 
 /// The rank's own commands are not among them, nor what the job is trusted to do without.
 fn list() -> Vec<u32> {
-    let is_command = |pid| !family::link(pid, &format!("fd/{}", fd::LENT_BOARD)).is_empty();
+    let is_command = |pid| !procfs::link(pid, &format!("fd/{}", fd::LENT_BOARD)).is_empty();
     let mut pids = family::beside(true);
     pids.retain(|&pid| !is_command(pid) && !crate::background::is_trusted_to_go(pid));
     pids
 }
 
 fn lasting(pid: u32, what: &str) -> Obstacle {
-    Obstacle::Lasting(format!("`{}` {what}", family::name(pid)))
+    Obstacle::Lasting(format!("`{}` {what}", procfs::name(pid)))
 }
 
 fn look(request: u32) -> Result<Vec<(u32, u64)>, Obstacle> {
@@ -116,7 +117,7 @@ fn look(request: u32) -> Result<Vec<(u32, u64)>, Obstacle> {
         _ if is_answer(pid, REFUSAL) => {
             Err(lasting(pid, &format!("cannot be captured ({})", String::from_utf8_lossy(&image::read(pid)))))
         }
-        _ => Err(Obstacle::Passing(format!("`{}` does not come to rest", family::name(pid)))),
+        _ => Err(Obstacle::Passing(format!("`{}` does not come to rest", procfs::name(pid)))),
     };
     list().into_iter().map(look_at).collect()
 }
@@ -130,16 +131,16 @@ fn describe_members(pids: &[u32], line: &[u32]) -> Result<Vec<Member>, Obstacle>
     let listed = Vec::from_iter(board().members());
     let restored = |pid| listed.iter().find(|it| it.life == Life::Running(pid));
     let shown = |pid| restored(pid).map_or(pid, |it| it.first);
-    let ranks_groups = Vec::from_iter(line.iter().map(|&pid| family::group(pid)));
+    let ranks_groups = Vec::from_iter(line.iter().map(|&pid| procfs::group(pid)));
     let describe = |pid, life| {
-        let parent = family::parent(pid).filter(|it| pids.contains(it) || line[1..].contains(it));
-        let group = family::group(pid).filter(|&it| !ranks_groups.contains(&Some(it))).map_or(0, shown);
+        let parent = procfs::parent(pid).filter(|it| pids.contains(it) || line[1..].contains(it));
+        let group = procfs::group(pid).filter(|&it| !ranks_groups.contains(&Some(it))).map_or(0, shown);
         let parent = restored(pid).map_or(parent.map_or(0, shown), |it| it.parent);
         Member { first: shown(pid), parent, group, life }
     };
     let mut members = Vec::from_iter(pids.iter().map(|&pid| describe(pid, Life::Starting)));
-    for child in pids.iter().chain(&line[1..]).flat_map(|&pid| family::children(pid)) {
-        if let Some(status) = family::status_of_zombie(child) {
+    for child in pids.iter().chain(&line[1..]).flat_map(|&pid| procfs::children(pid)) {
+        if let Some(status) = procfs::status_of_zombie(child) {
             members.push(describe(child, Life::Ended(status)));
         } else if !pids.contains(&child)
             && !line.contains(&child)
@@ -210,7 +211,7 @@ impl Session<'_> {
                 Err(Obstacle::Passing(_)) if clock() < deadline => {}
                 Err(Obstacle::Passing(reason) | Obstacle::Lasting(reason)) => break (None, Some(reason)),
             }
-            let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+            sleep(NAP);
         };
         let kept = kept.filter(|kept| !kept.members.is_empty() || !kept.pipes.is_empty());
         if kept.is_some() || board().companions_epoch() != 0 {
@@ -232,7 +233,7 @@ impl Session<'_> {
         let (pids, ancestors) = (Vec::from_iter(seen.iter().map(|it| it.0)), family::ancestors(rank));
         // The program might wait for it.
         if let Some(&child) =
-            pids.iter().find(|&&pid| family::parent(pid) == Some(rank) && joining::has_forked())
+            pids.iter().find(|&&pid| procfs::parent(pid) == Some(rank) && joining::has_forked())
         {
             return Err(lasting(child, "is a child of the program"));
         }
@@ -296,7 +297,7 @@ impl Session<'_> {
             let found = found.ok_or_else(|| lasting(pid, "has lost its working directory"))?;
             files.push((found, Holders { companions: vec![(place, libc::AT_FDCWD)], ..Holders::default() }));
         }
-        let path_at = |(pid, fd): Where| family::link(pid, &format!("fd/{fd}"));
+        let path_at = |(pid, fd): Where| procfs::link(pid, &format!("fd/{fd}"));
         for &(holder, at @ (pid, fd)) in held {
             let Holder::Companion(place, _) = holder else { break };
             let (path, link) = (path_at(at), format!("/proc/{pid}/fd/{fd}"));

@@ -6,9 +6,9 @@
 
 use super::Kept;
 use crate::Session;
-use crate::syscall::Syscall;
 use crate::threads::{self, Patience};
 use regrow_shm::is_plain_output;
+use regrow_sys::Syscall;
 use rustix::fs::OFlags;
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -8,10 +8,11 @@
 use crate::script::image::{self, Taken};
 use crate::script::waiting::{NAPS, lengthen};
 use crate::script::{board, family, joining, members, sharing};
-use crate::syscall::{Returned, Syscall, borrow, failure, raw};
-use crate::threads::real_pid;
 use libc::*;
 use regrow_snapshot::running_time;
+use regrow_sys::limits::lift_limits;
+use regrow_sys::process::real_pid;
+use regrow_sys::{Returned, Syscall, borrow, failure, procfs, raw};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::OFlags;
 use std::os::fd::RawFd;
@@ -91,7 +92,7 @@ fn sleep(call: Syscall, at: usize, zero: Duration) -> Option<Returned> {
         // Otherwise several sleepers might never rest all at once.
         let is_over = left == Timespec::default()
             && (board().image_request() == 0
-                || board().rank_process().is_some_and(|rank| !crate::script::family::is_alive(rank)));
+                || board().rank_process().is_some_and(|rank| !procfs::is_alive(rank)));
         let nap = if left == Timespec::default() { *nap } else { left.min(*nap) };
         is_over || take_nap(&nap)
     });
@@ -201,7 +202,7 @@ fn is_companion() -> bool {
 /// Gives the request that stands answered.
 #[inline(never)]
 fn answer(request: u32) -> u32 {
-    let _lifted = crate::lift_limits();
+    let _lifted = lift_limits();
     if !is_companion() {
         return request;
     }

@@ -4,12 +4,15 @@ use super::collecting::stamp_at;
 use super::{Holders, Kept};
 use crate::Session;
 use crate::fence;
-use crate::files::{open_descriptors, replace_descriptor, show};
+use crate::files::{open_descriptors, replace_descriptor};
 use crate::script::sharing::{Command, argument};
 use crate::script::{board, family, image, members};
-use crate::syscall::{borrow, raw};
-use crate::threads::real_pid;
 use regrow_shm::{Life, Member, clock, fd};
+use regrow_sys::limits::lift_limits;
+use regrow_sys::masks::without_signals;
+use regrow_sys::paths::show;
+use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::{borrow, raw};
 use rustix::fs::OFlags;
 use rustix::io::{Errno, FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 use rustix::pipe::{self, PipeFlags};
@@ -40,7 +43,7 @@ impl Session<'_> {
                 crate::doubt::note(&regrow_shm::doubt_of_leftover(&path));
             }
         }
-        let (kept, epoch, _lifted) = (companions.kept.take(), companions.request, crate::lift_limits());
+        let (kept, epoch, _lifted) = (companions.kept.take(), companions.request, lift_limits());
         let opened = kept.as_ref().map(|kept| self.open_for_companions(kept));
         let (kept, opened) = match (kept, opened) {
             (Some(kept), Some(Ok(opened))) => (kept, opened),
@@ -160,7 +163,7 @@ fn start_keeper(kept: &Kept, opened: &[OwnedFd]) -> rustix::io::Result<()> {
     let kept_open = given.iter().map(AsRawFd::as_raw_fd).chain(fd::OUTPUTS).chain([fd::BOARD, fd::CODE]);
     let (kept_open, open, command) = (Vec::from_iter(kept_open), open_descriptors()?, Command::new(words));
     // Two copies are made, and neither sends a signal, so the program never learns of a child. The daemon adopts the second.
-    let first = crate::children::without_signals(|| {
+    let first = without_signals(|| {
         let first = raw(libc::SYS_clone, [0; 4]);
         if first == 0 {
             if raw(libc::SYS_clone, [0; 4]) == 0 {
@@ -181,7 +184,7 @@ fn start_keeper(kept: &Kept, opened: &[OwnedFd]) -> rustix::io::Result<()> {
     let deadline = clock() + PATIENCE;
     while board().members().any(|it| it.life == Life::Starting) {
         (clock() < deadline).then_some(()).ok_or(Errno::TIMEDOUT)?;
-        let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+        sleep(NAP);
     }
     Ok(())
 }

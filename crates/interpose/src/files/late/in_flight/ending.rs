@@ -2,11 +2,11 @@
 
 use super::{Fate, Watch, is_of, job, records};
 use crate::files::claims::Log;
-use crate::files::join;
 use crate::files::late::BRIEF;
 use crate::files::late::effects::State;
 use crate::files::location::THOROUGH;
 use crate::{Session, doubt};
+use regrow_sys::paths::join;
 use regrow_undo::fence::{NOTES, Note, Sign, doubt_about_future, doubt_about_past};
 use regrow_undo::identity::FileId;
 use regrow_undo::printed::Printed;

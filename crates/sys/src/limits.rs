@@ -4,10 +4,9 @@
 //! and *imposed* again for each call that is made on the program's behalf. So that there is room for this, a hard limit
 //! that the program lowers is lowered only in what it is told, and in what it may set.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
-use crate::syscall::{Returned, Syscall, failure, raw};
-use crate::threads::{self, thread};
+use crate::masks::without_signals;
+use crate::process::{raise, thread};
+use crate::{Returned, Syscall, failure, raw};
 use libc::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
@@ -81,6 +80,7 @@ pub fn lift_limits() -> Lifted {
 }
 
 /// For work that opens nothing, and writes only the first bytes of a file. It seldom costs a system call.
+#[inline]
 pub fn lift_if_tight() -> Option<Lifted> {
     (FILE_SIZE.latest.load(SeqCst) < 4096).then(lift_limits)
 }
@@ -137,7 +137,7 @@ pub fn imposed<T>(number: i64, make: impl FnOnce() -> T) -> T {
 /// It begins no later than `at`.
 pub fn despite_size_limit<T>(at: u64, write: impl Fn() -> rustix::io::Result<T>) -> rustix::io::Result<T> {
     let refusal = 1u64 << (SIGXFSZ - 1);
-    crate::children::without_signals(|| {
+    without_signals(|| {
         loop {
             let (_lifted, result) = (lift_limits(), write());
             if !matches!(result, Err(rustix::io::Errno::FBIG)) {
@@ -161,15 +161,14 @@ pub fn is_too_long(len: u64) -> bool {
 /// For a call whose result was replayed: the kernel sends a signal when the limit refuses a file of `len` bytes.
 pub fn repeat_signal(result: Returned, len: u64) {
     if result == failure(EFBIG) && is_too_long(len) {
-        threads::raise(SIGXFSZ);
+        raise(SIGXFSZ);
     }
 }
 
-/// `prlimit64`, if it concerns one of these limits of the caller's.
-pub fn answer(call: Syscall) -> Option<Returned> {
+/// `prlimit64`, if it concerns one of these limits of the caller's. That knows itself as `own_id`.
+pub fn answer(call: Syscall, own_id: impl FnOnce() -> i32) -> Option<Returned> {
     let limit = BOTH.iter().find(|limit| limit.resource as i32 == call.int(1))?;
-    let shares_memory = threads::is_open() && !threads::is_rank();
-    if shares_memory || ![0, crate::identity::getpid()].contains(&call.int(0)) {
+    if ![0, own_id()].contains(&call.int(0)) {
         return None;
     }
     let ([soft, hard], lifted_from) = (limit.in_kernel(), limit.soft.load(SeqCst));

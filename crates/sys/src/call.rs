@@ -21,6 +21,7 @@ pub const fn failure(errno: i32) -> Returned {
 }
 
 impl Syscall {
+    #[inline]
     pub fn execute(self) -> Returned {
         crate::limits::imposed(self.number, || self.execute_for_regrow())
     }
@@ -28,9 +29,10 @@ impl Syscall {
     /// The same for a call that the program's limits must not stop.
     pub fn execute_for_regrow(self) -> Returned {
         if self.number == libc::SYS_rt_sigprocmask
-            && let Some(result) = crate::gate::keep_apart(self, Syscall::execute_for_regrow)
+            && matches!(self.int(0), libc::SIG_BLOCK | libc::SIG_SETMASK)
+            && let Some(set) = self.input(1).and_then(crate::masks::without_traps)
         {
-            return result;
+            return self.with(1, &raw const set as usize).execute_for_regrow();
         }
         let result;
         let [a, b, c, d, e, f] = self.args;
@@ -48,16 +50,19 @@ impl Syscall {
     }
 
     /// The same call with one argument replaced. A pointer must outlive the call.
+    #[inline]
     pub fn with(mut self, index: usize, value: usize) -> Syscall {
         self.args[index] = value;
         self
     }
 
+    #[inline]
     pub fn int(&self, index: usize) -> i32 {
         self.args[index] as i32
     }
 
     /// An argument that is a path. A null one is empty.
+    #[inline]
     pub fn path(&self, index: usize) -> &[u8] {
         match self.args[index] {
             0 => &[],
@@ -100,6 +105,7 @@ pub fn raw(number: i64, [a, b, c, d]: [usize; 4]) -> Returned {
 ///
 /// # Safety
 /// The kernel would be entitled to these bytes, and the slice must not outlive the call.
+#[inline]
 pub unsafe fn buffer<'call>(address: usize, len: usize) -> &'call mut [u8] {
     if address == 0 || len == 0 {
         return &mut [];
@@ -108,9 +114,15 @@ pub unsafe fn buffer<'call>(address: usize, len: usize) -> &'call mut [u8] {
     unsafe { std::slice::from_raw_parts_mut(address as *mut u8, len) }
 }
 
+#[inline]
 pub fn borrow(fd: RawFd) -> BorrowedFd<'static> {
     // SAFETY: these are the program's descriptors, and only a call that comes through here closes them.
     unsafe { BorrowedFd::borrow_raw(fd) }
+}
+
+/// The directory that a path is relative to.
+pub fn at(directory: i32) -> BorrowedFd<'static> {
+    if directory < 0 { rustix::fs::CWD } else { borrow(directory) }
 }
 
 pub fn returned(result: rustix::io::Result<usize>) -> Returned {

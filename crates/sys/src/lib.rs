@@ -1,0 +1,18 @@
+//! The lowest layer of what runs inside a rank, its script and its children: system calls, and what the kernel says of
+//! paths and processes. It knows nothing of receipts or of the rules for files.
+//!
+//! This code runs in signal handlers, in children of `fork` and `vfork`, and inside `malloc`. So it makes its own system
+//! calls, leaves `errno` alone, takes no lock and has no thread-local variable.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+mod call;
+mod halt;
+pub mod limits;
+pub mod masks;
+pub mod paths;
+pub mod process;
+pub mod procfs;
+
+pub use call::{Returned, Syscall, at, borrow, buffer, failure, raw, returned};
+pub use halt::{end_incarnation, halt_by};

@@ -1,0 +1,44 @@
+//! The calling process and thread, as the kernel knows them.
+
+use crate::Syscall;
+use std::arch::asm;
+use std::time::Duration;
+
+/// The address of this thread's control block. Unlike its tid, that survives a restore.
+#[inline]
+pub fn thread() -> usize {
+    let pointer;
+    // SAFETY: the x86-64 TLS ABI keeps the block's own address in its first word.
+    unsafe { asm!("mov {}, fs:0", out(reg) pointer, options(nostack, readonly, preserves_flags)) };
+    pointer
+}
+
+#[inline]
+pub fn real_pid() -> i32 {
+    rustix::process::getpid().as_raw_nonzero().get()
+}
+
+#[inline]
+pub fn thread_id() -> i32 {
+    rustix::thread::gettid().as_raw_pid()
+}
+
+/// Sends this thread a signal, as the kernel does with the failure of a call.
+pub fn raise(signal: i32) {
+    let args = [real_pid(), thread_id(), signal, 0, 0, 0];
+    Syscall { number: libc::SYS_tgkill, args: args.map(|it| it as usize) }.execute();
+}
+
+/// A signal may end it early.
+pub fn sleep(time: Duration) {
+    let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
+}
+
+/// What `ps` calls this thread.
+pub fn command_name() -> String {
+    rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+pub fn is_command(names: &[&str]) -> bool {
+    rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
+}
