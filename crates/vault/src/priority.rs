@@ -1,10 +1,16 @@
 //! How the vault's threads share cores with ranks.
 //!
-//! A step ends only when every rank has done its part, so work that takes one rank's core stops the job. All machines
-//! ship a round's checkpoints together, and the job loses least if they are soon done. So background threads have the
-//! same weight as ranks, and no limit.
+//! A step ends only when every rank has done its part, so work that takes one rank's core stops the job. So background threads keep
+//! to the CPUs that no rank needs. If there are none, all machines ship their checkpoints together, and the job loses least if they
+//! are soon done. So those threads have the same weight as ranks, and no limit.
 
+use rustix::process::getpid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
+use std::sync::Mutex;
+
+/// Like the CPUs that it is a part of, this belongs to the whole process.
+static SPARE: Mutex<Option<CpuSet>> = Mutex::new(None);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Priority {
@@ -14,9 +20,21 @@ pub enum Priority {
     Normal,
 }
 
+/// Background work that begins from now on keeps to these CPUs. With none, it has all of the process's.
+pub fn confine_background(cpus: &[u32]) {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu as usize));
+    *SPARE.lock().unwrap() = (!cpus.is_empty()).then_some(set);
+}
+
 impl Priority {
     /// Gives it to the calling thread. Failing to harms nothing else.
     pub fn apply(self) {
+        let spare = SPARE.lock().unwrap().filter(|_| self == Priority::Background);
+        // A thread begins with the CPUs of the one that started it.
+        if let Some(cpus) = spare.or_else(|| sched_getaffinity(Some(getpid())).ok()) {
+            let _ = sched_setaffinity(None, &cpus);
+        }
         if let Priority::Background = self {
             let parameter = libc::sched_param { sched_priority: 0 };
             // SAFETY: the kernel only reads the parameter. On Linux the call affects this thread alone.

@@ -72,9 +72,9 @@ impl ThreadPool {
     }
 
     fn work(&self) {
-        self.priority.apply();
         let mut finished = None;
         while let Some(Job { party, run, .. }) = self.next(finished) {
+            self.priority.apply();
             run(Ok(()));
             finished = Some(party);
         }

@@ -3,12 +3,14 @@
 mod choice;
 mod claims;
 mod rebinding;
+mod spare;
 #[cfg(test)]
 #[expect(clippy::disallowed_methods, reason = "has no event loop")]
 mod tests;
 mod topology;
 
 pub use rebinding::{given, rebind};
+pub use spare::spare;
 pub use topology::Topology;
 
 use crate::blocking::Blocking;
@@ -63,6 +65,11 @@ impl Binder {
         let best =
             || choice::share(binding, place(job, name, rank), &self.topology.only(&binding.only), others);
         (!is_free(&own) && is_free(&best())).then(|| self.bind(job, name, rank))
+    }
+
+    /// Whether a rank of any job has this CPU.
+    pub fn is_claimed(&self, cpu: Cpu) -> bool {
+        self.claims.count(cpu) > 0
     }
 
     pub fn release(&mut self, rank: Rank) {

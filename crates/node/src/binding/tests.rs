@@ -124,3 +124,21 @@ fn two_jobs_see_each_others_claims_on_the_default_device() {
     first.release(0);
     assert_eq!(second.count(cpu), 0);
 }
+
+#[test]
+fn deposits_get_free_cores_in_every_socket_or_else_the_ranks_siblings_and_leave_a_cpu_to_the_event_loop() {
+    let computer = Computer::new();
+    let spare = |cpus, taken: &[Cpu], ranks| {
+        spare(&Topology::read(computer.0.path(), 0..cpus), |cpu| taken.contains(&cpu), ranks, 1)
+    };
+    assert_eq!(spare(16, &[], 6), [14, 7, 15]);
+    assert_eq!(spare(16, &[], 8), [10, 12, 14, 9, 11, 13, 15]);
+    assert_eq!(spare(16, &[], 14), [15]);
+    assert_eq!(spare(8, &[], 7), [7]);
+    assert_eq!(spare(8, &[0, 1, 3, 5, 6, 7], 6), [4]);
+    assert_eq!(spare(16, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13], 14), [15]);
+    for (cpus, ranks) in [(8, 8), (8, 9), (16, 16), (16, 40), (1, 1)] {
+        assert_eq!(spare(cpus, &[], ranks), [0; 0]);
+    }
+    assert_eq!(spare(16, &Vec::from_iter(0..16), 2), [0; 0]);
+}

@@ -164,7 +164,7 @@ pub struct RankProcess {
     /// What the rank has said so far of that capture.
     taken: Vec<(Rank, Mark)>,
     misses: Misses,
-    pressure: Pressure,
+    pub pressure: Pressure,
     offers: user_signals::Offers,
     witness: witness::Witness,
 }

@@ -8,13 +8,14 @@ mod budgets;
 mod captures;
 mod cost;
 mod memory;
+mod movers;
 mod peaks;
 mod shortages;
 
 pub use memory::available_memory;
 
 use crate::blocking::Pending;
-use crate::cores::{Cores, on_this_computer};
+use crate::cores::on_this_computer;
 use crate::daemon_state::DaemonState;
 use crate::kept_reads::KeptReads;
 use crate::rank_process::RankProcess;
@@ -22,6 +23,7 @@ use crate::staging::private_bytes;
 use budgets::Budgets;
 use cost::{CostMeter, Costs, Progress};
 use memory::Store;
+use movers::Movers;
 use peaks::Peaks;
 use regrow_control::{JobState, View, What};
 use regrow_job::Cause;
@@ -61,6 +63,7 @@ pub struct Tuner {
     looked: Time,
     next_look_at_store: Time,
     budgets: Budgets,
+    movers: Movers,
     peaks: Peaks,
     shortages: Shortages,
     kept_reads: KeptReads,
@@ -81,6 +84,7 @@ impl Tuner {
             looked: now,
             next_look_at_store: now,
             budgets: Budgets::default(),
+            movers: Movers::default(),
             peaks: Peaks::default(),
             shortages: Shortages::default(),
             kept_reads: KeptReads::default(),
@@ -105,6 +109,7 @@ impl Tuner {
         } else if state.rank_processes.is_empty() {
             return self.tick_spare(state, now);
         }
+        self.movers.watch_logs(state, now);
         self.kept_reads.tick(machine, state, now);
         if let Some(sample) = self.measure(state, view, now) {
             self.learn(sample, state);
@@ -143,12 +148,14 @@ impl Tuner {
         captures::choose(room, &sizes, machine, state, &mut self.shortages);
         self.shortages.check(room, view, state, now);
         allow_vault(room.for_vault(own_part(available, state)), room.generation(), state);
-        let usual = self.costs.usual().unwrap_or(Sample::estimated(room.state));
+        let (job, estimate) = (state.job.description(), Sample::estimated(room.state));
+        // The job's age, since a daemon that has just joined would otherwise checkpoint as if the job were new.
+        let watched = job.created.elapsed().unwrap_or_default();
+        let between_losses = time_between_losses(job.expect_loss_every, self.losses, watched);
+        let on_ranks_cores = Duration::from_millis(Interval::choose(estimate, between_losses).ms);
+        self.movers.place(estimate.cost, job.checkpoint_every.unwrap_or(on_ranks_cores), state, now);
+        let usual = self.costs.usual().unwrap_or(estimate);
         if chooses_interval {
-            // The job's age, since a daemon that has just joined would otherwise call rounds as if the job were new.
-            let watched = state.job.description().created.elapsed().unwrap_or_default();
-            let between_losses =
-                time_between_losses(state.job.description().expect_loss_every, self.losses, watched);
             let mut interval = Interval::choose(usual, between_losses);
             interval.reason = self.costs.usual().map_or(IntervalReason::Unmeasured, |_| interval.reason);
             machine.set_interval(Duration::from_millis(interval.ms));
@@ -193,6 +200,7 @@ impl Tuner {
             let ranks = state.job.description().ranks.div_ceil(state.roster.machines.len().max(1) as u32);
             let part = ForVault::of_spare(available / daemons.max(1) as u64, ranks.into());
             allow_vault(part, part.buffers, state);
+            self.movers.place(Duration::ZERO, Duration::ZERO, state, now);
         }
     }
 
@@ -203,9 +211,9 @@ impl Tuner {
             return None;
         }
         let paused = Duration::from_micros(state.totals.waits.of(Cause::Checkpoints));
-        let displaced = match state.cores {
-            Cores::ToSpare => Duration::ZERO,
-            _ => clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        let displaced = match self.movers.are_confined {
+            true => Duration::ZERO,
+            false => clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
         };
         let [paused, displaced] = [paused, displaced].map(|total| total / state.rank_processes.len() as u32);
         let is_storing = state.rank_processes.values().any(|it| it.pinned.is_some());
