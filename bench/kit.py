@@ -9,7 +9,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PYPI_MPICH = "mpich==5.0.2"
-MEETING, RENDEZVOUS, DAEMON = range(3)  # offsets from --port
+MEETING, RENDEZVOUS, DAEMON, METRICS, ECHO = range(5)  # offsets from --port
 
 
 def pack_regrow(kit, build):

@@ -4,6 +4,8 @@ from collections import Counter
 from itertools import accumulate, pairwise
 from statistics import median
 
+import phases
+
 
 def spread(values, digits=1):
     values = list(values)
@@ -144,6 +146,8 @@ def report(name, trial, records):
             print(f"seconds for status: {spread((status['seconds'] for status in statuses), 2)};", end=" ")
             print(f"ranks with counters: {spread(running, 0)}, fewest {min(running, default=0)}")
         print(*recoveries(trial, first), sep="\n", end="\n" * bool(trial["faults"]))
+    if len(firsts) == 1 and firsts[0].get("phases"):
+        print(*phases.report(trial, records), sep="\n")
     found = list(problems(trial, records))
     for problem in found[:6]:
         print("WRONG:", problem)

@@ -17,15 +17,17 @@ ASK_EVERY = 3
 
 
 def read_output(stream):
-    progress, lines, counts = [], [], Counter()
+    progress, lines, phases, counts = [], [], [], Counter()
     for line in stream:
         kind = line.split(" ", 1)[0]
         counts[kind[:20]] += 1
         if kind == "step":
             progress.append((time.time(), int(line.split()[1])))
+        elif kind == "PHASES":
+            phases.append(line.split(" ", 1)[1])
         elif kind != "LINE":
             lines.append(line.strip())
-    return {"progress": progress, "lines": lines, "line_counts": counts}
+    return {"progress": progress, "lines": lines, "phases": phases, "line_counts": counts}
 
 
 class MpichRun:

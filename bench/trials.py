@@ -60,13 +60,14 @@ def catalogue(options):
             named = halo("halo", 40000, steps["named"] * (4 if size == 8 else 1))
             trials[f"named-{size}-{protection}"] = Trial(named, ["--protection", protection], size)
     # An uneven code with timers and memory like a model's, and an even one whose memory cannot be compressed.
-    workloads = {"estuary": ["estuary", "-t", "-w", "4"], "noise": ["halo", "-w", "40000"]}
+    workloads = {"estuary": ["estuary", "-t", "-w", "4"], "noise": ["noise", "-w", "40000"]}
     for name, words in workloads.items():
         program = [*words, "-m", str(options.state), "-s", str(steps[name]), "-p", "100"]
         trials |= {
             f"{name}-on": Trial(program, size=machines),
             f"{name}-off": Trial(program, ["--protection", "off"], machines),
             f"{name}-mpich": Trial(program, size=machines, is_mpich=True),
+            f"{name}-loss": Trial(program, faults=in_turn(one)),
             f"{name}-losses": Trial(program, faults=in_turn(one, last_rack), is_watched=True),
             f"{name}-by-hand": Trial(program, faults=[(None, one), (None, last_rack)], is_watched=True),
         }

@@ -22,19 +22,23 @@ static uint64_t first, latest, longest, count, bins[BINS];
 static double first_seconds;
 static int rank;
 
-double stopwatch_seconds(void) {
+double stopwatch_clock(long clock) {
     struct timespec now;
     long call = SYS_clock_gettime;
-    __asm__ volatile("syscall; nopl 0x77726772(%%rax)" : "+a"(call) : "D"((long)CLOCK_MONOTONIC), "S"(&now) : "rcx", "r11", "memory");
+    __asm__ volatile("syscall; nopl 0x77726772(%%rax)" : "+a"(call) : "D"(clock), "S"(&now) : "rcx", "r11", "memory");
     return now.tv_sec + now.tv_nsec / 1e9;
 }
+
+double stopwatch_seconds(void) { return stopwatch_clock(CLOCK_MONOTONIC); }
+
+__attribute__((weak)) void stopwatch_step_ended(uint64_t ticks) { (void)ticks; }
 
 static int bin_of(uint64_t ticks) {
     int shift = 63 - __builtin_clzll(ticks | 1 << FINE) - FINE;
     return (shift << FINE) + (ticks >> shift);
 }
 
-static double percentile(double share) {
+double stopwatch_percentile(double share) {
     int bin = 0;
     for (uint64_t below = bins[0]; below < share * count;) below += bins[++bin];
     int shift = bin >> FINE ? (bin >> FINE) - 1 : 0;
@@ -46,11 +50,13 @@ void stopwatch_lap(void) {
         PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
         first_seconds = stopwatch_seconds();
         first = latest = real_cycles();
+        stopwatch_step_ended(0);
         return;
     }
     uint64_t ticks = real_cycles() - latest;
     latest += ticks, count++, bins[bin_of(ticks)]++;
     if (ticks > longest) longest = ticks;
+    stopwatch_step_ended(ticks);
 }
 
 __attribute__((destructor)) static void report(void) {
@@ -58,7 +64,7 @@ __attribute__((destructor)) static void report(void) {
     /* The kernel's clock serves only to find the counter's rate, over the whole run. */
     double tick = (stopwatch_seconds() - first_seconds) / (real_cycles() - first);
     printf("STEPS count=%lu seconds=%.3f p50_us=%.1f p99_us=%.1f max_ms=%.1f\n", count, (latest - first) * tick,
-           percentile(0.5) * tick * 1e6, percentile(0.99) * tick * 1e6, longest * tick * 1e3);
+           stopwatch_percentile(0.5) * tick * 1e6, stopwatch_percentile(0.99) * tick * 1e6, longest * tick * 1e3);
 }
 
 double MPI_Wtime(void) {
