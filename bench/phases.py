@@ -1,7 +1,6 @@
 """Says where the time of one trial of bench/scale went, from programs/phases.c and from each machine's gauges."""
 
 import json
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
@@ -11,8 +10,8 @@ from typing import Any
 Json = dict[str, Any]
 ACTIVITIES = ("computing", "posting", "awaiting neighbours", "reducing")
 CORE_USES = ("ranks_user", "ranks_system", "daemon", "busy", "idle", "on_disk", "stolen")
-# A pause that is this long after the last is another checkpoint's.
-APART = 3
+# In seconds: the least that a machine's ranks pause for a checkpoint, and the least gap before another's pause.
+LEAST_PAUSE, APART = 0.02, 1.5
 
 
 @dataclass
@@ -24,15 +23,15 @@ class Machine:
         values = [one[gauge] for one in self.record["gauges"] if start <= one["time"] <= end and gauge in one]
         return float(values[-1] - values[0]) if values else 0
 
-    def checkpoints(self) -> Iterator[tuple[float, float]]:
-        """When each that became durable was captured, and when it was durable."""
-        readings = [one for one in self.record["gauges"] if "checkpoint_age" in one]
-        pauses = [new["time"] for old, new in pairwise(readings) if new["paused"] > old["paused"]]
+    def checkpoints(self, end: float) -> Iterator[tuple[float, float, float]]:
+        """When each was captured, when nearly all that followed it had been sent, and the bytes."""
+        readings = [one for one in self.record["gauges"] if "paused" in one and one["time"] <= end]
+        pauses = [new["time"] for old, new in pairwise(readings) if new["paused"] > old["paused"] + LEAST_PAUSE]
         firsts = [new for old, new in pairwise([0, *pauses]) if new > old + APART]
-        for old, new in pairwise(readings):
-            earlier = [time for time in firsts if time <= new["time"]]
-            if earlier and new["checkpoint_age"] < old["checkpoint_age"]:
-                yield earlier[-1], new["time"]
+        for captured, following in pairwise([*firsts, end]):
+            if sent := self.gained("deposited", captured, following):
+                done = next(one["time"] for one in readings if self.gained("deposited", captured, one["time"]) >= 0.95 * sent)
+                yield captured, done, sent
 
 
 def quantile(values: Iterable[float], share: float) -> float:
@@ -57,16 +56,15 @@ def uses(machines: list[Machine], start: float, end: float) -> str:
     return ", ".join(f"{use} {100 * seconds / whole:.1f}%" for use, seconds in spent.items())
 
 
-def checkpoints(machines: list[Machine], start: float) -> Iterator[str]:
-    each: dict[int, list[tuple[float, float, Machine]]] = defaultdict(list)
-    for machine in machines:
-        for number, times in enumerate(machine.checkpoints(), 1):
-            each[number].append((*times, machine))
-    for number, all_of in each.items():
-        sent = (machine.gained("deposited", captured - 1, durable) / 2**20 for captured, durable, machine in all_of)
-        yield (f"checkpoint {number}: captured {finishes(one[0] - start for one in all_of)}, "
-               f"durable {finishes(one[1] - start for one in all_of)}, MiB sent {finishes(sent, 0)}")
-        yield f"  cores meanwhile: {uses(machines, median(one[0] for one in all_of), median(one[1] for one in all_of))}"
+def checkpoints(machines: list[Machine], start: float, end: float) -> Iterator[str]:
+    each = [list(machine.checkpoints(end)) for machine in machines]
+    firsts, later = [one for its in each for one in its[:1]], [one for its in each for one in its[1:]]
+    if firsts:
+        yield f"first checkpoint: captured {finishes(one[0] - start for one in firsts)}, sent {finishes(one[1] - start for one in firsts)}"
+        yield f"  cores meanwhile: {uses(machines, median(one[0] for one in firsts), quantile((one[1] for one in firsts), 0.9))}"
+    for name, some in ("first", firsts), ("later", later):
+        yield (f"{name} checkpoints, {len(some)} in all: seconds to send {finishes(one[1] - one[0] for one in some)}, "
+               f"MiB {finishes((one[2] / 2**20 for one in some), 0)}")
 
 
 def report(trial: Json, records: list[Json]) -> Iterator[str]:
@@ -83,9 +81,10 @@ def report(trial: Json, records: list[Json]) -> Iterator[str]:
     for phase in ("launched", "initialized", "first_step", "last_step", "finalizing"):
         yield f"{phase}: {finishes(max(rank[phase] for rank in machine.ranks) - start for machine in machines)}"
     yield f"ended: {finishes(machine.record['ended'] - start for machine in machines)}"
-    yield from checkpoints(machines, start)
 
     began, ended = quantile((rank["first_step"] for rank in ranks), 0.9), quantile((rank["last_step"] for rank in ranks), 0.9)
+    # Repairs after a loss would count as deposits.
+    yield from checkpoints(machines, start, min([ended, *(start + after for after, _ in trial["faults"] if after)]))
     spent = [sum(second[2 + place] for rank in ranks for second in rank["seconds"]) for place in range(len(ACTIVITIES))]
     yield "ranks, in steps: " + ", ".join(f"{name} {100 * it / sum(spent):.1f}%" for name, it in zip(ACTIVITIES, spent, strict=True))
     waits = (f"{gauge} {mean(machine.gained(gauge, began, ended) for machine in machines) / slots:.2f}" for gauge in ("paused", "held", "log_full"))

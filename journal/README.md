@@ -200,6 +200,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
 | [Earlier measurements](earlier-measurements.md) | what earlier builds cost, against plain MPI and against checkpoints with a relaunch |
 | [Real machines](real-machines.md) | what was broken on 5 to 500 of them, and what protection costs there |
+| [Where the time goes](where-the-time-goes.md) | the main job on 250 machines beside its limit: phases, tails and waits |
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
 | [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
 

@@ -5,3 +5,84 @@
 1. On as many machines as can be had, how far is the main job from the least time that the hardware allows, and is the rest work, a tail or waiting?
    On one computer the machines share cores, a round trip takes microseconds, and 2,000 ranks cannot have a core each.
 2. On nine machines with ranks of 1 GiB, a checkpoint lost about 22 s where Regrow reckoned 4, and the pace fell a minute before it. Neither shows over loopback. What takes the cores?
+
+## The instruments
+
+`bench/programs/phases.c` times each MPI call of each rank by the cycle counter, under any MPI. `bench/gauges.py` reads each machine's cores, disk and daemon twice a second,
+and first measures its link while all others do. `bench/phases.py` makes the figures below from those.
+
+    bench/scale pack KIT addresses.txt --machines 250 --rack 25 --state 256 --steps estuary=1500 --gap 50
+    KIT/scripts/scale run ADDRESS estuary-off estuary-loss estuary-mpich
+
+## 2,000 ranks on 250 machines, at 50d663ca
+
+**This is half of the main job's size,** since no more than 2,048 cores could be had. The machines were virtual, with 8 cores each, and their traffic went through a tunnel on those cores.
+The program is the uneven coastal code `estuary`, with 256 MiB a rank, timers, and a reduction in every fifth of 1,500 steps. Settings were the defaults, and one machine fell silent at 50 s.
+Each column is one run, and all three gave the same answer. Figures with strokes are those of half of the machines, of 90%, and of the last.
+
+| | The limit | MPICH, no loss | Protection off, no loss | **Regrow, one loss** |
+|---|--:|--:|--:|--:|
+| **Seconds to the last step** | 15, or 18 with a loss | 72.1 | 68.5 | **124.5** |
+| Over the limit | | 4.9 | 4.7 | **6.9** |
+| Over MPICH | | | 0.95 | **1.73** |
+| `MPI_Init` has returned, s | | 10.5 / 10.5 / 10.5 | 0.4 / 0.5 / 0.7 | 1.0 / 1.0 / 1.1 |
+| The first step begins | 2 | 12.3 / 12.3 / 12.3 | 2.3 / 2.3 / 2.4 | 3.1 / 3.1 / 3.1 |
+| The first checkpoint is captured | | | | 30.9 / 31.4 / 35.4 |
+| and sent, 1.1 GiB a machine | 9 s later at the median | | | 42.9 / 47.4 / not by the loss |
+| The loss is declared; caught up; redundant | 53.4 | | | 53.4; 55.6; 65.5 |
+| The last step ends | | 72.1 / 72.1 / 72.1 | 68.4 / 68.4 / 68.5 | 124.5 / 124.5 / 124.5 |
+| The daemons have exited | | 72.5 / 72.6 / 73.3 | 76.3 / 76.4 / 76.6 | 142.5 / 142.8 / 143.3 |
+| A step, typical; slowest 1%, ms | 8.4 | 10.5; 250 | 13.3; 264 | 16.5; 680 |
+| **Ranks:** computing | | 0.6% | 0.7% | 0.4% |
+| posting sends and receives | | 0.4% | 0.4% | 0.2% |
+| waiting for neighbours | | 26.3% | 27.2% | 22.9% |
+| waiting in the reduction | | 72.7% | 71.7% | 76.5% |
+| of all that, paused for captures; held for receipts | | | | 0.9%; 0.2% |
+| **Cores:** ranks, with their spinning | | 93.9% | 11.2% | 7.5% |
+| the daemon | | | 0.5% | 3.7% |
+| the tunnel and the rest of the kernel | | 2.3% | 4.1% | 6.5% |
+| waiting for the disk | | 0 | 0 | 0.4% |
+| idle | | 0.1% | 72.7% | 69.1% |
+| stolen by the host | | 3.9% | 11.6% | 12.7% |
+
+The exit includes the instrument's own report, some megabytes that rank 0 gathers and prints, so the runs are compared at their last steps.
+
+**The limit** comes from the slowest machine, since a coupled job goes at its pace. Round trips took 2.4 / 4.7 / 11.2 ms, and a step's computing 0.2 / 0.3 / 0.6 ms. A step needs one trip one way,
+and a reduction two, which makes 5.6 + 0.6 + 11.2 / 5 = 8.4 ms. Filling the memory takes 2 s, and a loss at least the failure timeout. If every machine were as good as the median, a step would need 1.9 ms.
+A link took in 130 / 54 / 16 MB a second while all were in use.
+
+**The machines mostly waited,** under every runtime. The last ones were last because their host withheld their cores: the ranks that waited least for the reduction were on machines that lost 40 to 60% of their time to it.
+The four machines with the longest pauses for a capture, 3.1 to 4.7 s against a median of 1.1, lost 50 to 61%. Regrow named all four as slow.
+The steps have no tail of their own, because the reduction makes all finish together.
+
+**What Regrow added to MPICH's 60 s of steps was 61 s,** and the loss was the least of it:
+
+| | Seconds | How we know |
+|---|--:|---|
+| The loss | 6 | from the silence until the ranks had caught up |
+| Protection in steps with no checkpoint under way | 21 | 18 steps a second in the first 27 s, against 25 |
+| Checkpoints and the repair | 34 | the rest. While the first was sent, the pace was 7 steps a second |
+
+- **Deposits filled the links, and halos queued behind them.** Meanwhile 61% of the cores were idle, and the daemons used 7%.
+- **A round lasts as long as its slowest machine.** The slowest link would need over a minute for what the median sends in 9 s. The first round was still open at the loss, which gave it up, and ranks captured two to five times in two minutes.
+- **The interval ignored that.** It is the shortest that any machine asks for. One put a checkpoint's cost at 0.5 s and asked for 30 s, where another measured 14 s.
+- Sleeping costs more here than on real hardware: a core that goes idle is given to another tenant, and the stolen share tripled against MPICH, which spins. That was not tried apart.
+
+So the work is to change how machines coordinate: [own schedules](own-schedules.md), deposits that yield the link to messages, and an interval that follows the job's cost and not the luckiest machine's.
+
+**What went wrong in measuring.** The first try had 4,000 steps, sized from 8 ms a step on 64 machines. At 41 ms it ran into its time limit, and ranks report only at their end.
+Five steps in about 200 ms looked like TCP's least retransmission timeout, but the longest steps are spread evenly from 180 to 470 ms, with no cluster there.
+
+## Nine machines with ranks of 1 GiB, at 50d663ca
+
+The halo benchmark ran with six ranks of noise on each machine of 8 cores, until a limit of 280 s, so it printed no answer. A link took in about 190 MB a second.
+
+| Seconds | Steps a second | Busy cores | The daemon's | |
+|---|---|--:|--:|---|
+| 0 to 30 | 110, 110, 140 | 3.4 | 0.9 | staging is warmed. A first touch of memory took up to 3 s a GiB |
+| 30 to 80 | 130 to 190 | 2.8 | 0.2 | |
+| 80 to 130 | 110, 30, 40, 100, 140 | 2.9 | 0.8 | a pause of 0.55 s, and then 7.5 GB leave each machine, which the link needs 40 s for |
+| 130 to 280 | 110 to 200 | 2.7 | 0.3 | nothing of Regrow's happens |
+
+The checkpoint lost about 22 s with five of eight cores idle, so the cause is the link's queue, and not the processor. The pace also wanders by a third with nothing under way,
+which is enough to explain a fall a minute before a checkpoint.
