@@ -58,6 +58,8 @@ impl Sent {
             | Message::Saved { .. }
             | Message::Excerpt { .. }
             | Message::Carried { .. }
+            | Message::Peers { .. }
+            | Message::PeersSaved { .. }
             | Message::Gathered { .. } => &mut self.receipts,
             _ => &mut self.notices,
         } += len as u64;

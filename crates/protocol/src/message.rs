@@ -145,7 +145,17 @@ pub enum Message {
         end: u64,
         part: Part,
     },
-    /// Asks a neighbour in the tree what it, and all beyond it, hold of these ranks' carried receipts.
+    /// The machines to which the writer may carry receipts. It has named `count` so far, of which these are not lost.
+    Peers {
+        writer: Writer,
+        count: u32,
+        peers: Vec<MachineId>,
+    },
+    PeersSaved {
+        writer: Writer,
+        count: u32,
+    },
+    /// Asks what a machine holds of these ranks' carried receipts. Unless it is direct, also all beyond it in the tree.
     Gather {
         id: GatherId,
         wants: Vec<Want>,
@@ -154,6 +164,8 @@ pub enum Message {
     Gathered {
         id: GatherId,
         part: Part,
+        /// Whom else a direct gather has to ask.
+        peers: Vec<MachineId>,
     },
     /// From a parent in the tree: this sweep has been called, and so the one before has ended.
     Sweep {
@@ -305,6 +317,8 @@ pub struct GatherId {
     pub era: u64,
     pub by: MachineId,
     pub number: u32,
+    /// Whether `by` asks each machine itself.
+    pub is_direct: bool,
 }
 
 /// The receipts that a replaced incarnation made itself, from `start`.

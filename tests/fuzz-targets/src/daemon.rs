@@ -152,6 +152,8 @@ pub fn feed_carried(mut bytes: &[u8]) {
     while let Some(frame) = bytes.split_off_first().and_then(|&len| bytes.split_off(..usize::from(len))) {
         if let Some((
             message @ (Message::Carried { .. }
+            | Message::Peers { .. }
+            | Message::PeersSaved { .. }
             | Message::Gather { .. }
             | Message::Gathered { .. }
             | Message::Sweep { .. }
@@ -172,12 +174,13 @@ pub fn carried_samples() -> Vec<Vec<u8>> {
     let mut list = Vec::new();
     [4, 0, 2].into_iter().for_each(|start| Stretch { origin, start, receipts: &[1, 7] }.encode(&mut list));
     let part = Part { at: 0, len: list.len() as u64, digest: Mark::START.after(&list).digest };
-    let id = GatherId { era: 1, by: MachineId(2), number: 0 };
+    let id = GatherId { era: 1, by: MachineId(2), number: 0, is_direct: true };
     let messages = [
         Message::Carried { writer, safe: 0, start: 0, end: 1, part },
         Message::Gather { id, wants: vec![Want { origin, start: 1 }] },
-        Message::Gathered { id, part },
+        Message::Gathered { id, part, peers: vec![id.by] },
         Message::Swept { era: 1, number: 1, wants_next: true },
+        Message::Peers { writer, count: 1, peers: vec![id.by] },
         Message::Sweep { era: 1, number: 2 },
         Message::Detour { from: MachineId(3), to: ME },
     ];

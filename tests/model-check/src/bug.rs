@@ -81,6 +81,8 @@ pub enum Bug {
     LogWithoutCarried,
     /// Recovery uses only the carried receipts that its own machine holds.
     GatherNothing,
+    /// A gather asks loggers, and not the peers that they name.
+    GatherSkipsPeers,
     /// A holder frees a receipt as soon as that is safe.
     FreeBeforeSweep,
     /// A logger goes on answering the asks of an incarnation that has been replaced.
@@ -118,6 +120,9 @@ impl Bug {
             }
             (Bug::GatherNothing, Message::Gathered { part, .. }) => {
                 (*part, *body) = (Part { at: 0, len: 0, digest: 0 }, Vec::new());
+            }
+            (Bug::GatherSkipsPeers, Message::Gathered { peers, .. } | Message::Peers { peers, .. }) => {
+                peers.clear()
             }
             (Bug::OverlookSent, Message::Awaited { last, .. }) => last.taken = u64::MAX,
             (Bug::NeverPassOn, Message::Awaited { hops: 1.., .. }) => return Vec::new(),

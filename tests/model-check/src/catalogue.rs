@@ -174,6 +174,8 @@ catalogue! {
     CARRIED_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..CARRIED };
     /// The holders free the reading as soon as sweeps let them.
     CARRIED_SWEPT = CARRIED.sweeping();
+    /// The receiver's machine is no logger, so only its name leads there.
+    CARRIED_TO_A_PEER = CARRIED.replicas(2, 6).laggard(1);
     /// The receiver passes the news on and crashes, and then the reading's machine dies.
     CARRIED_ON = Scenario::new(RELAY, &[Crash(1), Die(HomeOf(0))])
         .calm(1).replicas(2, 3).lanes(&[(0, 1), (1, 2)]).carrying().laggard(2);
@@ -241,6 +243,7 @@ catalogue! {
         &[Crash(1), Crash(2), Move(0)],
     ).calm(1).replicas(1, 4).laggard(1);
     LARGE_CARRIED_UNHURRIED = Scenario { is_brisk: false, ..CARRIED_ZOMBIE };
+    LARGE_CARRIED_TO_A_PEER = Scenario { faults: &[Replace(HomeOf(0))], ..CARRIED_TO_A_PEER };
     LARGE_CARRIED_SWEPT = CARRIED_ZOMBIE.sweeping();
     /// The successor crashes too, before or after it has saved what was gathered.
     LARGE_CARRIED_TWICE = Scenario { faults: &[Die(HomeOf(0)), Crash(0)], ..CARRIED };

@@ -215,6 +215,9 @@ impl Node {
         let ends = world.process(rank).ends();
         match whim {
             Whim::OpenOutlet(to, machine) => {
+                if self.machine.is_naming_peer(own, machine) {
+                    return true;
+                }
                 let Some(from) = self.machine.open_outlet(own, to, self.now, world) else { return false };
                 world.process(rank).ends().open_outlet(to, machine, from);
             }

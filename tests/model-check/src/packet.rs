@@ -87,8 +87,13 @@ impl Packet {
         use Message::*;
         matches!(
             (&self.content, request.message()),
-            (Content::Message(Saved { .. } | Holding { .. } | Sealed { .. } | Excerpt { .. }, _), _)
-                | (Content::Message(Ack(_), _), Some(StreamStatus(_)))
+            (
+                Content::Message(
+                    Saved { .. } | PeersSaved { .. } | Holding { .. } | Sealed { .. } | Excerpt { .. },
+                    _
+                ),
+                _
+            ) | (Content::Message(Ack(_), _), Some(StreamStatus(_)))
                 | (Content::Fetched(..), _)
         )
     }

@@ -1,8 +1,8 @@
 //! Checks that a recovery need ask only some machines for the receipts that were [carried](regrow_protocol::carry).
 //!
-//! A rank saves a receipt that names a machine, its *peer*, before it carries anything there. A gather then asks **the peers and the
-//! loggers of every rank that has been lost since the last sweep**. Today's gather asks all machines, so unlike the other
-//! checks this one is of a design, and drives no code of the protocol.
+//! A rank has its loggers note a machine, its *peer*, before it carries anything there. A gather then asks **the peers and the
+//! loggers of every rank that has been lost since the last sweep**. Unlike the other checks this one drives no code of the
+//! protocol, and so reaches more machines and losses than the scenarios of carrying.
 //!
 //! Each machine has one rank, and the next k-1 machines are its loggers. Rank 0 has made one receipt, which stands for any.
 //! Ranks pass it to whom they like. A machine that is lost runs on as a zombie, and is shut out only by those that were asked.

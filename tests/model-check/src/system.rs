@@ -100,7 +100,8 @@ impl System {
         for &(from, to) in steps.scenario.lanes {
             let first = |rank| IncarnationId { rank, incarnation: 0 };
             let outlet = (from, Whim::OpenOutlet(first(to), machine_id(to as usize)));
-            for (rank, whim) in [outlet, (to, Whim::OpenInlet(first(from)))] {
+            // A peer that is no logger has to be named first.
+            for (rank, whim) in [outlet, outlet, (to, Whim::OpenInlet(first(from)))] {
                 let input = steps.inputs.id(Input::Whim(rank, whim));
                 system.apply(Action::Local { machine: rank as usize, input }, steps)?;
             }

@@ -71,6 +71,7 @@ holds! {
     a_lane_waits_for_the_forecast_that_was_relied_on: LANE_FORECAST;
     a_carried_reading_outlives_its_machine: CARRIED;
     a_zombies_reading_is_gathered_or_refused: CARRIED_ZOMBIE;
+    a_reading_is_gathered_from_a_peer_that_is_no_logger: CARRIED_TO_A_PEER;
     a_sweep_frees_no_reading_that_is_unsaved: CARRIED_SWEPT;
     a_holder_that_crashes_leaves_its_ring_to_its_daemon: CARRIED_ON;
     a_zombies_ask_is_gathered_or_unanswered: ASKED;
@@ -119,6 +120,7 @@ caught! {
     a_fence_that_ignores_claims_is_caught: LANE_FENCE.may_halt(), IgnoreClaims breaks NewGroundIsNew;
     a_fence_that_counts_only_what_has_left_is_caught: LANE_FENCE.may_halt(), CountOnlyShipped breaks NewGroundIsNew;
     recovering_without_a_gather_is_caught: CARRIED.may_halt(), GatherNothing breaks StreamsAgree;
+    a_gather_that_asks_no_peers_is_caught: CARRIED_TO_A_PEER.may_halt(), GatherSkipsPeers breaks StreamsAgree;
     freeing_a_reading_before_a_sweep_is_caught: CARRIED.may_halt(), FreeBeforeSweep breaks StreamsAgree;
     counting_too_few_holders_is_caught: LARGE_CARRIED_BY_THREE.may_halt(), CountTooFewHolders breaks StreamsAgree;
     logging_without_the_carried_receipts_is_caught: LARGE_CARRIED_AND_LOGGED.may_halt(), LogWithoutCarried breaks StreamsAgree;

@@ -118,6 +118,8 @@ pub enum Bug {
     HandOverWantedOnly,
     /// A gather does not wait for some machines.
     GatherFromTooFew,
+    /// A gather asks loggers, and not the peers that they name.
+    GatherSkipsPeers,
     /// The answers to a gather still count after another loss.
     KeepOldAnswers,
     /// A successor does not wait for what it has inherited to be saved again.
@@ -148,6 +150,10 @@ pub enum Bug {
     CarryMisses,
     /// A loss counts as repaired before a sweep has ended.
     RepairWithoutSweep,
+    /// A rank gets a lane before its loggers have noted the peer.
+    CarryBeforeNaming,
+    /// A gather begins with the loggers of its own ranks, and not of all that have been replaced since the last sweep.
+    GatherForOwnOnly,
     /// A rank goes on asking loggers that have been declared lost.
     AskLostLoggers,
     /// A source says that it has sent no more, because its daemon has not read of what left on a lane.
@@ -189,6 +195,9 @@ impl Bug {
             | Bug::TakeAfterGather
             | Bug::HandOverWantedOnly
             | Bug::GatherFromTooFew
+            | Bug::GatherSkipsPeers
+            | Bug::CarryBeforeNaming
+            | Bug::GatherForOwnOnly
             | Bug::KeepOldAnswers
             | Bug::FreeBeforeSweep
             | Bug::RepairWithoutSweep
@@ -253,7 +262,15 @@ impl Bug {
             }
             (Bug::GatherFromTooFew, &mut Message::Gather { id, .. }) if matches!(from, Peer::Machine(id) if id.0 % 3 == 0) =>
             {
-                return answer(Message::Gathered { id, part: Part { at: 0, len: 0, digest: 0 } });
+                return answer(Message::Gathered {
+                    id,
+                    part: Part { at: 0, len: 0, digest: 0 },
+                    peers: Vec::new(),
+                });
+            }
+            (Bug::GatherSkipsPeers, Message::Gathered { peers, .. }) => peers.clear(),
+            (Bug::CarryBeforeNaming, &mut Message::Peers { writer, count, .. }) => {
+                return answer(Message::PeersSaved { writer, count });
             }
             (Bug::LogWithoutCarried, Message::Carried { start, end, .. }) => *end = *start,
             (Bug::LogWithoutCarried, Message::Receipts { carrying: Some(it), .. }) => {

@@ -36,8 +36,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            // The last eight take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs, shares.rs and rebalancing.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked, Bug::UnderstateEnd], Bug::value_variants());
+            // The last few take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs, shares.rs and rebalancing.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::CarryBeforeNaming, Bug::GatherForOwnOnly, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked, Bug::UnderstateEnd], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -98,6 +98,7 @@ caught! {
     taking_from_a_zombie_after_a_gather_is_caught: TakeAfterGather,
     handing_over_only_the_wanted_receipts_is_caught: HandOverWantedOnly,
     gathering_from_too_few_machines_is_caught: GatherFromTooFew,
+    a_gather_that_asks_no_peers_is_caught: GatherSkipsPeers,
     keeping_a_gathers_answers_after_a_loss_is_caught: KeepOldAnswers,
     sending_before_an_inheritance_is_saved_again_is_caught: TrustGathered,
     freeing_carried_receipts_before_a_sweep_is_caught: FreeBeforeSweep,

@@ -15,6 +15,10 @@ const INHERITED_UNSAFE: &str = "receipts inherited before they were safe";
 
 /// In each step the first rank of `path` reads a clock, and a hash of that travels along the path. Other ranks are idle.
 fn chain(path: &[Rank], replicas: usize) -> Scenario {
+    chain_among(RANKS, path, replicas)
+}
+
+fn chain_among(ranks: Rank, path: &[Rank], replicas: usize) -> Scenario {
     let ops = |rank| {
         let Some(place) = path.iter().position(|&it| it == rank) else { return Vec::new() };
         let before = match place.checked_sub(1) {
@@ -27,7 +31,7 @@ fn chain(path: &[Rank], replicas: usize) -> Scenario {
         Vec::from_iter(before.into_iter().chain([Op::Fold]).chain(send)).repeat(100)
     };
     let workload =
-        Workload { sensitive: true, prediction: Prediction::USUAL, ..Workload::of((0..RANKS).map(ops)) };
+        Workload { sensitive: true, prediction: Prediction::USUAL, ..Workload::of((0..ranks).map(ops)) };
     Scenario { lanes: Some(LaneSettings::STEADY), ..Scenario::calm(workload, replicas) }
 }
 
@@ -37,6 +41,15 @@ fn unsaved(scenario: Scenario) -> Story {
     let origin = Peer::Machine(job.run_steps(40).machine_of(0));
     job.lose_messages(move |from, to, message| {
         from == origin && to != from && matches!(message, Message::Receipts { .. } | Message::Carried { .. })
+    });
+    job
+}
+
+/// Once its lanes are open, no logger hears from any daemon.
+fn all_unsaved(scenario: Scenario) -> Story {
+    let mut job = Story::new(scenario);
+    job.run_steps(40).lose_messages(|from, to, it| {
+        from != to && matches!(it, Message::Receipts { .. } | Message::Carried { .. })
     });
     job
 }
@@ -101,6 +114,61 @@ fn the_loss_of_a_holder_is_not_repaired_while_a_receipt_that_it_held_is_unsaved(
 #[should_panic(expected = "PastIsCarried")]
 fn a_repair_that_waits_for_no_sweep_is_caught() {
     holder_then_origin(Some(Bug::RepairWithoutSweep));
+}
+
+/// With 25 machines, those whose numbers differ by a multiple of five log for each other.
+fn among_strangers(path: &[Rank], bug: Option<Bug>) -> Scenario {
+    Scenario { bug, failure_timeout: 100 * SECOND, ..chain_among(20, path, 3) }
+}
+
+#[test]
+fn a_paused_machine_that_is_no_logger_or_peer_delays_no_recovery() {
+    let mut job = all_unsaved(among_strangers(&[0, 1], None));
+    let (lost, stranger, paused) = (job.machine_of(0), job.machine_of(2), job.now());
+    await_news(&mut job, 1).pause(stranger).restart(lost).await_incarnation(0, 1);
+    assert!(job.now() < paused + SECOND, "{:?}", job.now() - paused);
+    job.heal().finish().assert_same_as_failure_free().assert_restarted_only(&[0]);
+}
+
+/// Only the machine of rank 2 has the reading, and only the loggers of rank 1 know of that machine.
+fn origin_and_first_holder(bug: Option<Bug>) {
+    let mut job = all_unsaved(Scenario { failure_timeout: SECOND / 2, ..among_strangers(&[0, 1, 2], bug) });
+    await_news(&mut job, 2).lose_machines_of([0, 1]).await_incarnation(0, 1).heal();
+    job.finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn a_gather_asks_the_peers_of_another_rank_that_was_lost() {
+    origin_and_first_holder(None);
+}
+
+#[test]
+#[should_panic(expected = "PastIsCarried")]
+fn a_gather_that_asks_only_for_its_own_ranks_peers_is_caught() {
+    origin_and_first_holder(Some(Bug::GatherForOwnOnly));
+}
+
+/// No logger ever hears of the peer, so rank 0 must do without a lane.
+fn peer_is_never_named(bug: Option<Bug>) {
+    let mut job = Story::new(Scenario { failure_timeout: SECOND / 2, ..among_strangers(&[0, 1], bug) });
+    job.lose_messages(|_, _, it| matches!(it, Message::Peers { .. })).run_steps(40);
+    assert_eq!(job.has_lane(0, 1), bug.is_some());
+    job.lose_messages(|from, to, it| {
+        from != to && matches!(it, Message::Peers { .. } | Message::Receipts { .. } | Message::Carried { .. })
+    });
+    job.run_for(SECOND / 10).lose_machines_of([0]).await_incarnation(0, 1).heal();
+    job.finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn a_rank_has_no_lane_to_a_machine_that_its_loggers_have_not_noted() {
+    peer_is_never_named(None);
+}
+
+#[test]
+#[should_panic(expected = "PastIsCarried")]
+fn carrying_before_the_peer_is_noted_is_caught() {
+    peer_is_never_named(Some(Bug::CarryBeforeNaming));
 }
 
 #[test]

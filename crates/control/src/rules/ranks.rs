@@ -189,6 +189,7 @@ impl Ledger {
             }
             Proposal::Settled { incarnation_id, set } => {
                 self.forget_shortages_before(incarnation_id);
+                self.note_left_sets(incarnation_id.rank, set);
                 self.revise()
                     .ranks
                     .update(incarnation_id.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
@@ -312,6 +313,7 @@ impl Ledger {
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
         self.note_restart(rank);
+        self.note_unswept(rank, home);
         self.note_in_repairs(|repairs| repairs.handle_restart(rank));
         self.forget_output(rank);
         if self.is_doomed(rank) {

@@ -4,6 +4,7 @@
 //! whatever replica sets it touches, until a sweep has shown that all such receipts of its time are saved.
 
 use super::Ledger;
+use regrow_protocol::roster::Placement;
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank, halt};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,8 @@ pub(super) struct Sweeps {
     losses: Vec<String>,
     /// The names of those machines.
     lost: BTreeSet<String>,
+    /// The loggers of the sets that each machine's ranks have left since. Their answers may be all that makes some receipts safe.
+    left: BTreeMap<MachineId, BTreeSet<Vec<MachineId>>>,
     /// The machines that may have been the last holders of some receipts.
     last_holders: BTreeSet<String>,
     /// The ranks whose receipts those may have been, each with the first incarnation that has caught up without them.
@@ -51,6 +54,30 @@ impl Ledger {
     pub(super) fn note_swept(&mut self) {
         (self.sweeps.era, self.sweeps.losses) = (self.roster.era, Vec::new());
         self.sweeps.lost.clear();
+        self.sweeps.left.clear();
+        if !self.roster.unswept.is_empty() {
+            self.revise().unswept = Arc::default();
+        }
+    }
+
+    /// Call before the rank's sets that are older than `set` are forgotten.
+    pub(super) fn note_left_sets(&mut self, rank: Rank, set: u64) {
+        if !self.is_swept() {
+            let Placement { machine, ref sets, .. } = self.roster.ranks[rank as usize];
+            let left = sets.iter().filter(|it| it.version < set).map(|it| it.loggers(self.k).to_vec());
+            self.sweeps.left.entry(machine).or_default().extend(left);
+        }
+    }
+
+    /// Call within a revision, before the rank gets its next incarnation. Gathers ask these machines until a sweep.
+    pub(super) fn note_unswept(&mut self, rank: Rank, successor: MachineId) {
+        if self.sweeps.carries {
+            let placement = &self.roster.ranks[rank as usize];
+            let left = self.sweeps.left.get(&placement.machine).into_iter().flatten().cloned();
+            let sets = placement.sets.iter().map(|set| set.loggers(self.k).to_vec());
+            let more = Vec::from_iter(sets.chain(left).chain([vec![placement.machine], vec![successor]]));
+            Arc::make_mut(&mut Arc::make_mut(&mut self.roster).unswept).extend(more);
+        }
     }
 
     /// Call before these are struck off. A replay that then repeats all that others have shows that nothing was needed.

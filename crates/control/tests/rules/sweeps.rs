@@ -103,3 +103,17 @@ fn a_replay_that_diverges_after_its_last_holders_were_lost_is_blamed_on_those() 
     assert!(!job.end().report.contains("The program"));
     carrying().silence([0]).propose(0, halt).assert_halted(&["The program"]);
 }
+
+#[test]
+fn gathers_begin_with_every_set_that_a_lost_rank_has_had_since_the_last_sweep() {
+    let mut job = Job::carrying();
+    let loggers = |job: &Job| job.rank(0).sets.last().unwrap().members.to_vec();
+    let first = loggers(&job);
+    let second = loggers(job.silence([first[1].0]).repair());
+    let successor = job.silence([0]).repair().rank(0).machine;
+    for expected in [first, second, vec![successor]] {
+        assert!(job.0.roster().unswept.contains(&expected), "{expected:?}");
+    }
+    let era = job.era();
+    assert!(job.sweep(era).0.roster().unswept.is_empty());
+}

@@ -246,6 +246,8 @@ impl Lanes {
         let Some(address) = roster.machines.get(&there).filter(|it| !it.lost).map(|it| it.address) else {
             return;
         };
+        // Its loggers nearly always answer before the handshake ends. If not, this attempt comes to nothing.
+        machine.is_naming_peer(from, there);
         let credentials = self.credentials.clone();
         attempt.dialling = Some(io.state.workers.run("lane", move |_| {
             handshake::dial(there, address, &credentials, &Request::Payloads(from, to))

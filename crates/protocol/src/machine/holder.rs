@@ -5,21 +5,23 @@
 //! that the job is promised to survive. Ranks keep the invariant on lanes. Daemons keep it by sending a rank's loggers
 //! the unsafe end of its [ring](super::ring) ahead of its receipts, and by releasing nothing else until that is safe.
 
-use super::gathers::Gathers;
+use super::gathers::{Answer, Gathers};
+use super::peers::KnownPeers;
 use super::pool::Pool;
 use super::stretches::Stretches;
 use super::sweeps::{Ends, Sweeps};
 use super::tree::Seat;
-use super::{Context, Peer, RankSlot, Slots, World, hosted_ranks_mut};
+use super::{Context, Peer, RankSlot, Slots, World, hosted_ranks_mut, running};
 use crate::message::Message;
 use crate::{IncarnationId, MachineId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Holder {
     pub pool: Pool,
     pub gathers: Gathers,
     sweeps: Sweeps,
+    peers: KnownPeers,
     era: u64,
     /// `None` unless the job is running, carries receipts, and has used this machine.
     seat: Option<Seat>,
@@ -33,6 +35,7 @@ impl Holder {
         if !cx.config.carries || cx.roster.end.is_some() {
             return self.seat = None;
         }
+        self.peers.handle_roster(cx.config.me, cx.roster);
         let is_new_era = std::mem::replace(&mut self.era, cx.roster.era) != cx.roster.era;
         if is_new_era || self.seat.is_none() {
             self.seat = Seat::among_holders(cx.config.me, cx.roster);
@@ -42,7 +45,9 @@ impl Holder {
         let mut logged = BTreeMap::<IncarnationId, Stretches>::new();
         cx.world.seal_logged(cx.roster, |writer, stretch| logged.entry(writer).or_default().add(stretch));
         logged.into_iter().for_each(|(writer, all)| self.pool.keep(writer, Pool::UNSAFE, all.encode()));
-        self.gathers.begin_era(seat, &self.pool, cx);
+        let mut leads = BTreeSet::from_iter(self.peers.of_replaced(cx.roster));
+        hosted_ranks_mut(slots).for_each(|hosted_rank| leads.extend(hosted_rank.peers_if_damaged(cx)));
+        self.gathers.begin_era(leads, seat, &self.pool, cx);
         self.begin_sweep(1, slots, cx);
     }
 
@@ -54,16 +59,29 @@ impl Holder {
         slots: &mut Slots,
         cx: &mut Context<impl World>,
     ) {
-        let Some(seat) = &self.seat else { return };
-        match *message {
-            Message::Gather { id, ref wants } if id.era > self.era || !self.sweeps.are_gathers_over() => {
+        match (message, &self.seat) {
+            (&Message::Peers { writer, count, ref peers }, _) => {
+                self.peers.handle_peers(from, writer, count, peers, cx)
+            }
+            (&Message::PeersSaved { writer, count }, _) => {
+                if let Some(hosted_rank) = running(slots, writer.incarnation_id) {
+                    hosted_rank.handle_peers_saved(from, writer, count);
+                }
+            }
+            (&Message::Gather { id, ref wants }, Some(seat))
+                if id.era > self.era || !self.sweeps.are_gathers_over() =>
+            {
                 self.gathers.handle_question(from, id, wants.clone(), seat, &self.pool, cx);
             }
-            Message::Gathered { id, part } => self.gathers.handle_answer(from, id, part, body, seat, cx),
-            Message::Sweep { era, number } if era == self.era && self.sweeps.hear_call(number, seat, cx) => {
+            (&Message::Gathered { id, part, ref peers }, Some(seat)) => {
+                self.gathers.handle_answer(from, id, Answer { part, body, peers }, seat, cx)
+            }
+            (&Message::Sweep { era, number }, Some(seat))
+                if era == self.era && self.sweeps.hear_call(number, seat, cx) =>
+            {
                 self.begin_sweep(number, slots, cx);
             }
-            Message::Swept { era, number, wants_next } if era == self.era => {
+            (&Message::Swept { era, number, wants_next }, Some(seat)) if era == self.era => {
                 self.sweeps.hear_report(from, number, wants_next, seat, cx);
             }
             _ => {}

@@ -4,12 +4,13 @@ use super::Machine;
 use crate::{IncarnationId, MachineId};
 
 impl Machine {
-    /// The machines of which a rank here may ask any k-1, in order of preference. With this one, those are k members of
+    /// The machines of which a rank here may ask any k-1, in order of preference. With this one, those are k loggers of
     /// its replica set, and so no rack has them all.
     pub fn loggers_to_ask(&self, id: IncarnationId) -> impl Iterator<Item = MachineId> + Clone {
         let is_fit = self.hosted_rank(id.rank).is_some_and(|it| it.may_use_logger_lanes())
             && !self.roster.has_replaced(id);
-        let members = self.roster.placement(id.rank).and_then(|it| Some(&it.sets.last()?.members[..]));
+        let set = self.roster.placement(id.rank).and_then(|it| it.sets.last());
+        let members = set.map(|set| set.loggers(self.config.replicas));
         let members = members.filter(|it| is_fit && it.contains(&self.config.me)).unwrap_or_default();
         let is_live = |member: &MachineId| self.roster.machines.get(member).is_some_and(|it| !it.lost);
         members.iter().copied().filter(move |member| *member != self.config.me && is_live(member))

@@ -20,6 +20,7 @@ mod outgoing;
 mod overtaking;
 mod parcel;
 mod partners;
+mod peers;
 mod pool;
 mod receipt_buffer;
 mod receipt_replicator;
@@ -53,7 +54,7 @@ pub use world::{
 };
 
 use crate::roster::{Proposal, Roster};
-use crate::{CheckpointId, IncarnationId, ORIGIN, Rank, Time};
+use crate::{CheckpointId, IncarnationId, MachineId, ORIGIN, Rank, Time};
 use archiving::Archiving;
 use batches::Batches;
 use holder::Holder;
@@ -297,6 +298,12 @@ impl Machine {
         let cx = context!(self, now, world);
         let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get_mut(&rank) else { return };
         hosted_rank.handle_rank(event, cx);
+    }
+
+    /// Has the rank's loggers note that it may carry receipts to that machine, and says whether they have yet to. No outlet
+    /// opens until then, so call this before making a lane.
+    pub fn is_naming_peer(&mut self, from: IncarnationId, peer: MachineId) -> bool {
+        running(&mut self.slots, from).is_some_and(|it| !it.name_peer(peer, &self.config, &self.roster))
     }
 
     /// Says whether `from` may have a lane to `to`, and from which position it would ship. The driver must then have

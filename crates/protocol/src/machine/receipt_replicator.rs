@@ -9,6 +9,7 @@
 use super::checkpoint_replicator::DurableCheckpoint;
 use super::insertions::Insertions;
 use super::parcel;
+use super::peers::Peers;
 use super::receipt_buffer::ReceiptBuffer;
 use super::ring::Ring;
 use super::{Context, Peer, World};
@@ -65,6 +66,7 @@ pub struct ReceiptReplicator {
     /// What follows this can wait for the next tick.
     due: u64,
     pub ring: Ring,
+    pub peers: Peers,
     /// The same as `needed` and `due`, in the ring.
     ring_needed: u64,
     ring_due: u64,
@@ -102,6 +104,7 @@ impl ReceiptReplicator {
             carried: 0,
             due: receipt_buffer.end(),
             ring,
+            peers: Peers::default(),
             ring_needed: 0,
             ring_due: 0,
             is_hurried: false,
@@ -164,7 +167,7 @@ impl ReceiptReplicator {
 
     /// Whether all that has been saved is on k members of the current set.
     pub fn is_settled(&self, k: usize) -> bool {
-        self.saved > 0 && self.acknowledged_by(k) >= self.saved
+        self.saved > 0 && self.acknowledged_by(k) >= self.saved && self.peers.are_saved(k)
     }
 
     /// A time at which this incarnation had not been sealed out: k loggers took a batch sent then or later.
@@ -251,6 +254,7 @@ impl ReceiptReplicator {
     /// From now on only this set's acknowledgements count. What is saved stays saved.
     pub fn move_to(&mut self, set: &ReplicaSet, k: usize) {
         self.writer.set = set.version;
+        self.peers.move_to(set.loggers(k));
         let logger = |&machine: &MachineId| {
             let sent = self.loggers.iter().find(|old| old.machine == machine).map_or(0, |old| old.sent);
             Logger {
@@ -273,6 +277,7 @@ impl ReceiptReplicator {
     /// Sends what is due.
     pub fn flush(&mut self, cx: &mut Context<impl World>) {
         self.review_due(cx);
+        self.peers.flush(self.writer, cx);
         let (now, end, safe) = (cx.now, self.end(), self.ring.safe());
         let is_late = |logger: &Logger| logger.waiting_since.is_some_and(|since| now >= since + LATE);
         let mut prompt = 0;

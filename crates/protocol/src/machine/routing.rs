@@ -39,7 +39,9 @@ impl Machine {
                     cx,
                 );
             }
-            Message::Gather { .. }
+            Message::Peers { .. }
+            | Message::PeersSaved { .. }
+            | Message::Gather { .. }
             | Message::Gathered { .. }
             | Message::Sweep { .. }
             | Message::Swept { .. } => {

@@ -47,6 +47,10 @@ pub struct Roster {
     /// Grows whenever a machine goes, or any rank gets a new replica set, as each new incarnation does. It is 0 at the
     /// start. A gather or a sweep counts only if every machine has taken part in the same era.
     pub era: u64,
+    /// The loggers of each set that an incarnation has had which was replaced since the last sweep, its own machine, and its successor's.
+    /// These, and the peers that they know of, hold all carried receipts that a recovery can need.
+    #[serde(default)]
+    pub unswept: Arc<BTreeSet<Vec<MachineId>>>,
     /// The live machines that no rank's replica set has ever named. They hold nothing, and eras take no account of them.
     pub unused: Arc<BTreeSet<MachineId>>,
     /// The vaults that have lost a copy and may have lost others, each with the version in which that became known.

@@ -4,7 +4,7 @@ use crate::carrying::*;
 use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::machine::{Peer, Stretch};
-use regrow_protocol::message::{GatherId, Message, OwnEnd, ReceiptLog, Want};
+use regrow_protocol::message::{GatherId, Message, OwnEnd, ReceiptLog, Want, Writer};
 use regrow_protocol::{IncarnationId, MachineId, ORIGIN};
 use std::sync::Arc;
 
@@ -25,16 +25,18 @@ fn lose(lone: &mut Lone, machine: MachineId) -> Vec<Act> {
 
 /// Each of these machines answers the first gather of `by` in this era.
 fn answer(lone: &mut Lone, from: &[MachineId], by: MachineId, era: u64, found: &[Stretch]) -> Vec<Act> {
-    let (id, list) = (GatherId { era, by, number: 0 }, list(found));
+    let (id, list) = (GatherId { era, by, number: 0, is_direct: false }, list(found));
     from.iter()
-        .flat_map(|&from| lone.hear(from, Message::Gathered { id, part: whole(&list) }, &list))
+        .flat_map(|&from| {
+            lone.hear(from, Message::Gathered { id, part: whole(&list), peers: Vec::new() }, &list)
+        })
         .collect()
 }
 
 /// C asks for rank 1's receipts from `start`.
 fn ask(lone: &mut Lone, era: u64, start: u64) -> Vec<Act> {
     let wants = vec![Want { origin: NEIGHBOURS_FIRST, start }];
-    lone.hear(C, Message::Gather { id: GatherId { era, by: C, number: 0 }, wants }, &[])
+    lone.hear(C, Message::Gather { id: GatherId { era, by: C, number: 0, is_direct: false }, wants }, &[])
 }
 
 fn handed_over(acts: &[Act]) -> Option<Vec<u8>> {
@@ -230,4 +232,63 @@ fn a_gather_takes_a_detour_only_to_a_neighbour_that_answers_no_ping() {
         }
     }
     assert_eq!(detoured, [D].into());
+}
+
+/// Rank 0's first incarnation had these loggers, and has been restarted here.
+fn asking_directly(loggers: &[MachineId], lost: &[MachineId]) -> (Lone, Vec<Act>) {
+    let mut lone = recovering(carrying());
+    lone.decide(|roster| roster.unswept = Arc::new([loggers.to_vec()].into()));
+    lost.iter().for_each(|&machine| _ = lose(&mut lone, machine));
+    let acts = Vec::from_iter([B, C].into_iter().flat_map(|logger| sealed(&mut lone, logger, None)));
+    (lone, acts)
+}
+
+fn answer_directly(lone: &mut Lone, from: MachineId, peers: &[MachineId], found: &[Stretch]) -> Vec<Act> {
+    let (id, list) = (GatherId { era: 1, by: ME, number: 0, is_direct: true }, list(found));
+    lone.hear(from, Message::Gathered { id, part: whole(&list), peers: peers.to_vec() }, &list)
+}
+
+#[test]
+fn a_direct_gather_waits_for_the_loggers_and_the_peers_that_they_name_and_for_nobody_else() {
+    let (mut lone, acts) = asking_directly(&[B, C], &[]);
+    assert_eq!(asked(&acts), [B, C]);
+    assert_eq!(asked(&answer_directly(&mut lone, B, &[ME, D], &[])), [D]);
+    assert_eq!(answer_directly(&mut lone, C, &[B, D], &[]), []);
+    assert_eq!(replayed(&answer_directly(&mut lone, D, &[], &[stretch(0, 0, &[1, 5])])), Some(vec![1, 5]));
+}
+
+#[test]
+fn a_gather_asks_all_machines_if_the_loggers_that_knew_the_peers_may_all_be_lost() {
+    let is_direct = |lost| {
+        let (_, acts) = asking_directly(&[C, D, E], lost);
+        sent_to(C, &acts)
+            .iter()
+            .find_map(|it| if let Message::Gather { id, .. } = it { Some(id.is_direct) } else { None })
+    };
+    assert_eq!([is_direct(&[D]), is_direct(&[D, E])], [Some(true), Some(false)]);
+}
+
+#[test]
+fn a_logger_names_a_replaced_ranks_peers_until_a_sweep_and_notes_none_for_a_zombie() {
+    let mut lone = running(carrying());
+    let writer = Writer { incarnation_id: NEIGHBOURS_FIRST, set: 3 };
+    let name = |lone: &mut Lone, peer| {
+        sent_to(B, &lone.hear(B, Message::Peers { writer, count: 1, peers: vec![peer] }, &[]))
+    };
+    let named = |lone: &mut Lone| {
+        lone.decide(|roster| roster.era += 1);
+        let id = GatherId { era: lone.machine.roster().era, by: C, number: 0, is_direct: true };
+        let wants = vec![Want { origin: NEIGHBOURS_FIRST, start: 0 }];
+        let acts = lone.hear(C, Message::Gather { id, wants }, &[]);
+        let [Message::Gathered { peers, .. }] = &sent_to(C, &acts)[..] else { panic!("{acts:?}") };
+        peers.clone()
+    };
+    lone.place(1, &[set(3, 0, &[B, ME, C])]);
+    assert_eq!(name(&mut lone, D), [Message::PeersSaved { writer, count: 1 }]);
+    lone.decide(|roster| roster.unswept = Arc::new([vec![B, ME, C]].into()));
+    // Its successor has settled on other loggers.
+    lone.place(1, &[set(20, 1, &[C, B, D])]);
+    assert_eq!((name(&mut lone, E), named(&mut lone)), (vec![], vec![D]));
+    lone.decide(|roster| roster.unswept = Arc::default());
+    assert_eq!(named(&mut lone), []);
 }

@@ -131,12 +131,12 @@ fn a_sender_hears_unasked_of_much_that_was_taken_from_its_lane() {
 }
 
 #[test]
-fn a_running_rank_may_ask_only_the_other_live_members_of_its_present_set() {
+fn a_running_rank_may_ask_only_the_other_live_loggers_of_its_present_set() {
     let mut lone = running(config());
     let loggers = |lone: &Lone| Vec::from_iter(lone.machine.loggers_to_ask(incarnation_id(0)));
     lone.place(0, &[set(20, 0, &[ME, E, B, D])]);
     lone.decide(|roster| std::sync::Arc::make_mut(&mut roster.machines).get_mut(&B).unwrap().lost = true);
-    assert_eq!(loggers(&lone), [E, D]);
+    assert_eq!(loggers(&lone), [E], "no gather would ask a member that is only a vault");
     lone.rank(0, RankEvent::Exited(Exit::Orderly(0)));
     assert_eq!(loggers(&lone), []);
 }

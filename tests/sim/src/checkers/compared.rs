@@ -2,7 +2,7 @@
 //! survivors have from its predecessors. That holds for a program that diverges too, unless its log has been full.
 //! Nor does a restarted rank that has been given something new by such a one. Bytes are not new if a predecessor wrote them too.
 
-use super::{Common, Fact, Verdict, agrees, ensure, offset};
+use super::{Common, Fact, Route, Verdict, agrees, ensure, offset};
 use regrow_protocol::{Destination, IncarnationId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,10 +30,18 @@ struct Replay {
 struct Stream {
     end: usize,
     differs: bool,
+    /// Where it first shipped on a lane what the survivor lacked. Such bytes may arrive before its daemon hears of them.
+    own_from: Option<usize>,
 }
 
 impl Compared {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        if let Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, route: Route::Lane, .. } = *fact
+            && let Some(stream) = self.replays.get_mut(&incarnation_id).and_then(|it| it.streams.get_mut(&to))
+        {
+            let had = self.got.get(&(incarnation_id.rank, to)).map_or(0, Vec::len);
+            stream.own_from = stream.own_from.or((offset(at) >= had).then_some(offset(at)));
+        }
         match *fact {
             Fact::Delivered {
                 incarnation_id: IncarnationId { rank, incarnation: 0 },
@@ -56,7 +64,7 @@ impl Compared {
                 let replay = self.replays.entry(incarnation_id).or_default();
                 for tail in tails {
                     if let Destination::Rank(to) = tail.stream {
-                        replay.streams.insert(to, Stream { end: offset(tail.end), differs: false });
+                        replay.streams.insert(to, Stream { end: offset(tail.end), ..Stream::default() });
                     }
                 }
             }
@@ -113,7 +121,9 @@ impl Compared {
             for (&(_, to), got) in self.got.range((of.rank, 0)..=(of.rank, Rank::MAX)) {
                 let stream = replay.streams.get(&to).copied().unwrap_or_default();
                 ensure!(
-                    common.incarnations[to as usize] > 0 || stream.end >= got.len() && !stream.differs,
+                    common.incarnations[to as usize] > 0
+                        || stream.end >= got.len().min(stream.own_from.unwrap_or(usize::MAX))
+                            && !stream.differs,
                     "{incarnation_id:?} {deed} before {of:?} had repeated what rank {to} has"
                 );
             }

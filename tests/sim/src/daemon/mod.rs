@@ -22,7 +22,7 @@ use regrow_protocol::machine::{Config, Consensus, Machine, Peer, TICK};
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::roster::{self, Proposal, Roster};
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, Rank, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 pub use vault::{Checkpoint, Vault};
@@ -210,7 +210,14 @@ impl Daemon {
         }
     }
 
-    fn take_roster(&mut self, roster: Arc<Roster>, env: &mut Env) {
+    fn take_roster(&mut self, mut roster: Arc<Roster>, env: &mut Env) {
+        if env.has(Bug::GatherForOwnOnly) {
+            let own = roster.ranks.distinct().filter(|it| it.machine == self.here.id && it.recovering);
+            let own = BTreeSet::from_iter(own.map(|it| it.sets[0].members.to_vec()));
+            if !own.is_empty() {
+                Arc::make_mut(&mut roster).unswept = Arc::new(own);
+            }
+        }
         trace!(env, "{:?} has roster {}", self.here.id, roster.version);
         if roster.version > self.here.roster.version {
             self.here.roster = roster.clone();

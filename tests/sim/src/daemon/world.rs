@@ -48,7 +48,7 @@ impl DaemonIo<'_> {
     }
 
     /// Sends an answer that fits one frame, unless a bug has another.
-    fn answer_gather(&mut self, to: Peer, id: GatherId, body: &[u8]) {
+    fn answer_gather(&mut self, to: Peer, id: GatherId, peers: Vec<MachineId>, body: &[u8]) {
         let mut list = body.to_vec();
         if self.env.has(Bug::HandOverWantedOnly) {
             list.clear();
@@ -59,7 +59,7 @@ impl DaemonIo<'_> {
             list.clone_from(self.here.first_answers.entry(id.by).or_insert_with(|| body.to_vec()));
         }
         let part = Part { at: 0, len: list.len() as u64, digest: regrow_protocol::crc(0, &list) };
-        self.env.transmit(self.here.peer(), to, Message::Gathered { id, part }, list);
+        self.env.transmit(self.here.peer(), to, Message::Gathered { id, part, peers }, list);
     }
 
     /// Takes bytes out of the sender log, for others to see.
@@ -86,12 +86,15 @@ impl Network for DaemonIo<'_> {
                 self.env.observe(Fact::Answered { sender: of, by: IncarnationId { rank, incarnation } });
             }
             Message::Seal { by, .. } => self.reach(Moment::Seal, by.rank),
-            Message::Gather { ref wants, .. } => self.reach(Moment::Gather, wants[0].origin.rank),
+            Message::Gather { id, ref wants } => {
+                self.env.count(if id.is_direct { "direct questions" } else { "questions along the tree" });
+                self.reach(Moment::Gather, wants[0].origin.rank)
+            }
             Message::Swept { .. } => {
                 self.reach(Moment::Sweep, self.here.processes.keys().next().map_or(0, |&it| it))
             }
-            Message::Gathered { id, part } if part.len == body.len() as u64 => {
-                return self.answer_gather(to, id, body);
+            Message::Gathered { id, part, ref peers } if part.len == body.len() as u64 => {
+                return self.answer_gather(to, id, peers.clone(), body);
             }
             Message::Taken { by, .. } => self.reach(Moment::Notice, by),
             Message::Durability(durability::Message::Announce { by, .. }) => self.reach(Moment::Notice, by),

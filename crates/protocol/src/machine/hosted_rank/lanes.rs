@@ -15,7 +15,12 @@ impl HostedRank {
     }
 
     pub fn open_outlet(&mut self, to: IncarnationId, cx: &mut Context<impl World>) -> Option<u64> {
-        (self.may_use_lanes() && !cx.roster.has_replaced(to)).then(|| self.log.open_outlet(to))?
+        // Of a later incarnation than the roster's, it cannot tell which machine to name.
+        let placement = cx.roster.placement(to.rank)?;
+        let is_known =
+            placement.incarnation == to.incarnation || !cx.config.carries && !cx.roster.has_replaced(to);
+        (is_known && self.may_use_lanes() && self.name_peer(placement.machine, cx.config, cx.roster))
+            .then(|| self.log.open_outlet(to))?
     }
 
     pub fn open_inlet(&mut self, from: IncarnationId, cx: &mut Context<impl World>) -> bool {

@@ -174,6 +174,9 @@ pub enum Event {
     Arrive(Shared, Time),
 }
 
+/// How soon an outlet is tried again whose loggers have yet to note the peer.
+const NAMING: Duration = Duration::from_millis(10);
+
 fn tell(machine: MachineId, delay: Duration, event: Event, env: &mut Env) {
     env.tell(node(machine), delay, super::Event::Lane(event));
 }
@@ -280,7 +283,11 @@ impl Daemon {
 
     fn open(&mut self, lane: &Shared, end: End, env: &mut Env) {
         let settings = env.scenario.lanes.expect("the job has lanes");
-        let Lane { from, to, machines: [sender, _], .. } = *lane.borrow();
+        let Lane { from, to, machines: [sender, receiver], .. } = *lane.borrow();
+        if end == End::Outlet && self.machine.is_naming_peer(from, receiver) {
+            env.count("outlets that waited for a name");
+            return tell(self.here.id, NAMING, Event::Open(lane.clone(), end), env);
+        }
         // Otherwise the protocol has to refuse, if the stream has such an end already.
         if settings.lifetime.is_some() && env.rng.one_in(2) {
             self.close(lane, end, env);
