@@ -12,6 +12,9 @@ const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
 pub const LONGEST_INTERVAL: Duration = Duration::from_secs(300);
 /// A machine's progress is read ten times a second, so a smaller cost is too roughly measured to act on.
 const LEAST_COST: Duration = Duration::from_millis(50);
+/// A program's pace wanders by one part in this many, which hides as much of a checkpoint's length. Among hundreds of machines
+/// some will have seen no cost at all, and the shortest interval holds.
+const UNSEEN: u32 = 5;
 /// Once checkpoints take less than one part in this many of the time, a longer stall buys nothing worth having.
 const NEGLIGIBLE: u32 = 200;
 /// The time that a replay takes, as a part of the time that the same steps first took.
@@ -84,11 +87,11 @@ impl Interval {
     /// Checkpoints take `cost / T` of the time. A loss replays half an interval, and the time D that a checkpoint takes
     /// to become durable, so losses take `REPLAY (T / 2 + D) / M`. Whatever D is, the sum is least at
     /// `T = sqrt(2 cost M / REPLAY)`, which is Young's formula.
-    /// It is longer than D, since a cost can be measured only against steps without a checkpoint.
+    /// It is at least 3 D, so that links are mostly free, and there are steps to measure a cost against.
     pub fn choose(Sample { cost, length }: Sample, between_losses: Duration) -> Interval {
-        let trusted = cost.max(LEAST_COST);
+        let trusted = cost.max(LEAST_COST).max(length / UNSEEN);
         let best = (2.0 * trusted.as_secs_f64() * between_losses.as_secs_f64() / REPLAY).sqrt();
-        let shortest = SHORTEST_INTERVAL.max(length * 3 / 2);
+        let shortest = SHORTEST_INTERVAL.max(length * 3);
         let bounds = [
             (trusted.saturating_mul(NEGLIGIBLE).max(shortest), IntervalReason::Cheap),
             (Duration::from_secs_f64(best).max(shortest), IntervalReason::Balanced),
@@ -172,9 +175,9 @@ mod tests {
     }
 
     #[test]
-    fn checkpoints_that_cost_little_but_take_long_do_not_follow_each_other() {
+    fn checkpoints_that_take_long_are_rare_though_they_seem_to_cost_nothing() {
         let slow = Sample { cost: Duration::ZERO, length: Duration::from_secs(20) };
-        assert_eq!(Interval::choose(slow, HOUR / 60).ms, 30_000);
+        assert_eq!([HOUR / 60, HOUR].map(|gap| Interval::choose(slow, gap).ms / 1000), [60, 202]);
     }
 
     #[test]
