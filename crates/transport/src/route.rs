@@ -9,8 +9,7 @@ use std::time::Duration;
 /// Offsets in the kernel's `struct tcp_info`, of which the C library declares only the start.
 const ROUND_TRIP: usize = 68;
 const BYTES_ACKNOWLEDGED: usize = 120;
-const LEAST_ROUND_TRIP: usize = 148;
-const INFO_LEN: usize = 152;
+const INFO_LEN: usize = 128;
 
 const UNLIMITED: libc::c_int = -1;
 
@@ -23,7 +22,6 @@ pub struct Route {
     pub bytes_acknowledged: u64,
     /// Of late, smoothed.
     pub round_trip: Duration,
-    pub least_round_trip: Duration,
 }
 
 impl Connection {
@@ -42,7 +40,6 @@ impl Connection {
         (status == 0 && len as usize == INFO_LEN).then_some(Route {
             bytes_acknowledged: u64::from_ne_bytes(*info[BYTES_ACKNOWLEDGED..].first_chunk()?),
             round_trip: micros(ROUND_TRIP)?,
-            least_round_trip: micros(LEAST_ROUND_TRIP)?,
         })
     }
 

@@ -1,8 +1,10 @@
-//! Keeps deposits just below the rate at which they would queue in the network, ahead of payloads.
+//! Keeps deposits below the rate at which they would queue in the network, ahead of payloads.
 //!
-//! TCP finds a link's rate by filling its queue, and each step of the job then waits in that queue. So the
-//! deposits to one machine share a limit, which falls when their round trips lengthen and otherwise creeps up.
+//! TCP finds a link's rate by filling its queue, and each step of the job then waits in that queue. So a machine's deposits
+//! share a limit, which falls when the round trips to any one machine lengthen, and otherwise creeps up. They share it
+//! because they share a link, and because a checkpoint's shares go at the pace of the slowest. See journal/movers.md.
 
+use regrow_beat::CALM_TICK;
 use regrow_protocol::MachineId;
 use regrow_transport::{Connection, Route};
 use std::collections::HashMap;
@@ -10,39 +12,50 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// Between changes of the limit. Each should have shown its effect by the next.
-const PERIOD: Duration = Duration::from_millis(20);
+const PERIOD: Duration = CALM_TICK;
 const ROUND_TRIPS_PER_PERIOD: u32 = 4;
 
 /// A round trip may be longer than the least by this, or by half.
-const TOLERATED: Duration = Duration::from_micros(250);
+const TOLERATED: Duration = Duration::from_micros(150);
+/// So many times that delay, to most machines, shows a link that is full.
+const FULL: f64 = 3.0;
+/// A way may have become longer, so each checkpoint has to show most of the least round trip again.
+const AGING: f64 = 1.05;
 
-const RISE: f64 = 1.01;
-const FALL: f64 = 0.9;
+/// The change of the limit with no delay at all, and the greatest fall.
+const RISE: f64 = 0.05;
+const FALL: f64 = 0.15;
 
 /// Delay that is not our doing would drive the limit to nothing, and logs would fill. So it stays above
-/// this share of the best rate yet, which is first found with no limit.
-const LEAST_SHARE: f64 = 0.4;
-const UNLIMITED_AT_FIRST: u64 = 16 << 20;
+/// this share of the link's capacity, which is first found with no limit.
+const LEAST_SHARE: f64 = 0.6;
+const UNLIMITED_PERIODS: u32 = 3;
+/// A link that is full even then, for so many periods, may have lost capacity to others. So what it gives is tried for as many,
+/// down to a share of the best yet, and is kept if that ends the delay.
+const TRIAL: u32 = 8;
+const LEAST_CAPACITY: f64 = 0.25;
 
 #[derive(Default)]
-pub struct Throttles(Mutex<HashMap<MachineId, Arc<Mutex<Limit>>>>);
+pub struct Throttles(Arc<Mutex<Limit>>);
 
 impl Throttles {
     pub fn join(&self, to: MachineId) -> Throttle {
-        let limit = Arc::clone(self.0.lock().unwrap().entry(to).or_default());
-        limit.lock().unwrap().join();
-        Throttle { limit, acknowledged: 0, applied: None }
+        self.0.lock().unwrap().join();
+        Throttle { limit: Arc::clone(&self.0), to, acknowledged: 0, period: None, applied: None }
     }
 
     pub fn forget(&self, which: impl Fn(MachineId) -> bool) {
-        self.0.lock().unwrap().retain(|&machine, _| !which(machine));
+        self.0.lock().unwrap().least.retain(|&machine, _| !which(machine));
     }
 }
 
 /// One deposit's share of the limit.
 pub struct Throttle {
     limit: Arc<Mutex<Limit>>,
+    to: MachineId,
     acknowledged: u64,
+    /// The number of the last in which it sent.
+    period: Option<u64>,
     applied: Option<u64>,
 }
 
@@ -50,14 +63,29 @@ impl Throttle {
     /// Call before each block.
     pub fn adjust(&mut self, connection: &Connection) {
         let Some(route) = connection.route() else { return };
-        let before = std::mem::replace(&mut self.acknowledged, route.bytes_acknowledged);
-        let mut limit = self.limit.lock().unwrap();
-        limit.observe(Instant::now(), self.acknowledged.saturating_sub(before), route);
-        let share = limit.rate.map(|rate| rate as u64 / limit.streams);
-        drop(limit);
-        if std::mem::replace(&mut self.applied, share) != share {
-            connection.limit_rate(share.unwrap_or(u64::MAX));
+        let share = self.observe(Instant::now(), route);
+        if self.applied.replace(share) != Some(share) {
+            connection.limit_rate(share);
         }
+    }
+
+    fn observe(&mut self, now: Instant, Route { bytes_acknowledged, round_trip }: Route) -> u64 {
+        let before = std::mem::replace(&mut self.acknowledged, bytes_acknowledged);
+        let mut limit = self.limit.lock().unwrap();
+        limit.end_period(now);
+        let least = limit.least.entry(self.to).or_insert(round_trip);
+        *least = round_trip.min(*least);
+        let delay = (round_trip - *least).div_duration_f64(TOLERATED.max(*least / 2));
+        let is_new = self.period.replace(limit.periods) != Some(limit.periods);
+        let period = limit.period.get_or_insert_with(|| Period::new(now));
+        period.bytes += bytes_acknowledged.saturating_sub(before);
+        period.senders += u32::from(is_new);
+        period.length = period.length.max(round_trip.min(PERIOD) * ROUND_TRIPS_PER_PERIOD);
+        let (sum, count) = period.delays.entry(self.to).or_default();
+        (*sum, *count) = (*sum + delay, *count + 1.0);
+        // One whose vault hangs leaves its share to the others.
+        let senders = period.senders.max(limit.senders).min(limit.streams);
+        limit.rate.map_or(u64::MAX, |rate| rate as u64 / u64::from(senders))
     }
 }
 
@@ -70,45 +98,82 @@ impl Drop for Throttle {
 /// Rates are in bytes a second.
 #[derive(Default)]
 struct Limit {
+    /// `None` until deposits have been seen to queue.
     rate: Option<f64>,
+    capacity: f64,
     best: f64,
-    streams: u64,
-    total_bytes: u64,
+    unlimited_periods: u32,
+    /// Those in a row in which the link was full at the least rate, and the capacity before a lower one was tried.
+    stuck_periods: u32,
+    untried: f64,
+    streams: u32,
+    /// Those that sent in the last period.
+    senders: u32,
+    /// The shortest that the smoothed round trip to each machine has been. A new connection may never see an empty queue.
+    least: HashMap<MachineId, Duration>,
+    periods: u64,
     period: Option<Period>,
 }
 
 struct Period {
     start: Instant,
+    length: Duration,
     bytes: u64,
-    /// Every round trip in it was too long. One short one shows that no queue is standing.
-    was_queued: bool,
+    senders: u32,
+    /// Their sum and number for each machine, in units of what is tolerated.
+    delays: HashMap<MachineId, (f64, f64)>,
+}
+
+impl Period {
+    fn new(start: Instant) -> Period {
+        // Deposits that send on beats wake a little early or late.
+        Period { start, length: PERIOD * 3 / 4, bytes: 0, senders: 0, delays: HashMap::new() }
+    }
 }
 
 impl Limit {
     fn join(&mut self) {
-        // The time between two checkpoints says nothing of the link.
-        self.period.take_if(|_| self.streams == 0);
+        if self.streams == 0 {
+            // The time between two checkpoints says nothing of the link.
+            (self.period, self.periods) = (None, self.periods + 1);
+            self.least.values_mut().for_each(|least| *least = least.mul_f64(AGING));
+            // If holding back has not helped, the capacity may be wrong too.
+            if self.stuck_periods > 2 * TRIAL {
+                (self.rate, self.unlimited_periods, self.stuck_periods) = (None, 0, 0);
+            }
+        }
         self.streams += 1;
     }
 
-    fn observe(&mut self, now: Instant, bytes: u64, route: Route) {
-        let Route { round_trip, least_round_trip: least, .. } = route;
-        let fresh = || Period { start: now, bytes: 0, was_queued: true };
-        let period = self.period.get_or_insert_with(fresh);
-        period.bytes += bytes;
-        period.was_queued &= round_trip > least + TOLERATED.max(least / 2);
-        let elapsed = now.saturating_duration_since(period.start);
-        if elapsed < PERIOD.max(round_trip * ROUND_TRIPS_PER_PERIOD) {
-            return;
-        }
-        let Period { bytes, was_queued, .. } = std::mem::replace(period, fresh());
-        let achieved = bytes as f64 / elapsed.as_secs_f64();
+    fn has_least_rate(&self) -> bool {
+        self.rate.is_some_and(|rate| rate <= self.capacity * LEAST_SHARE)
+    }
+
+    fn end_period(&mut self, now: Instant) {
+        let Some(period) = self.period.take_if(|period| now >= period.start + period.length) else { return };
+        (self.periods, self.senders) = (self.periods + 1, period.senders);
+        let achieved = period.bytes as f64 / (now - period.start).as_secs_f64();
+        let mut delays = Vec::from_iter(period.delays.values().map(|(sum, count)| sum / count));
+        delays.sort_by(f64::total_cmp);
+        let (usual, worst) = (delays[(delays.len() - 1) / 2], delays[delays.len() - 1]);
+
         self.best = self.best.max(achieved);
-        self.total_bytes += bytes;
-        if self.total_bytes >= UNLIMITED_AT_FIRST {
-            let rate = self.rate.unwrap_or(achieved) * if was_queued { FALL } else { RISE };
+        self.stuck_periods = if usual > FULL && (self.stuck_periods > 0 || self.has_least_rate()) {
+            self.stuck_periods + 1
+        } else {
+            0
+        };
+        if self.stuck_periods == TRIAL {
+            self.untried = std::mem::replace(&mut self.capacity, self.best * LEAST_CAPACITY);
+        } else if self.stuck_periods == 2 * TRIAL {
+            (self.capacity, self.rate) = (self.untried, Some(0.0));
+        }
+        self.capacity = self.capacity.max(achieved);
+        self.unlimited_periods += u32::from(self.rate.is_none());
+        if self.rate.is_some() || (worst > FULL && self.unlimited_periods >= UNLIMITED_PERIODS) {
+            let rate = self.rate.unwrap_or(self.capacity) * (1.0 + (RISE * (1.0 - worst)).max(-FALL));
             // A limit far above what is reached would take long to matter again.
-            self.rate = Some(rate.clamp(self.best * LEAST_SHARE, self.best / FALL));
+            self.rate = Some(rate.clamp(self.capacity * LEAST_SHARE, self.capacity * (1.0 + FALL)));
         }
     }
 }
@@ -118,50 +183,68 @@ mod tests {
     use super::*;
 
     const CAPACITY: f64 = 100e6;
+    const TICK: f64 = 1e-3;
 
     #[test]
     fn the_time_between_short_deposits_is_not_taken_for_a_slow_link() {
-        let (throttles, start, round_trip) =
-            (Throttles::default(), Instant::now(), Duration::from_micros(100));
+        let (throttles, start) = (Throttles::default(), Instant::now());
         for round in 0..20 {
-            let throttle = throttles.join(MachineId(1));
-            let mut limit = throttle.limit.lock().unwrap();
+            let mut throttle = throttles.join(MachineId(1));
             for block in 0..4 {
-                let route = Route { round_trip, least_round_trip: round_trip, bytes_acknowledged: 0 };
-                limit.observe(start + Duration::from_millis(30_000 * round + block), 1 << 20, route);
+                let route =
+                    Route { round_trip: Duration::from_millis(1 + block), bytes_acknowledged: block << 20 };
+                let share = throttle.observe(start + Duration::from_millis(30_000 * round + block), route);
+                assert!(share as f64 > CAPACITY, "{share}");
             }
-            assert!(limit.rate.is_none_or(|rate| rate > CAPACITY), "{:?}", limit.rate);
         }
     }
 
-    /// The mean rate and queueing delay of a link that TCP would keep 20 ms full, after its first second.
-    fn simulate(noise: Duration) -> (f64, f64) {
-        const TICK: f64 = 1e-3;
+    /// The mean rate and queueing delay of a link that TCP would keep 20 ms full, after the first seconds of deposits to
+    /// `machines`. The first of them has the link to itself for a while, and the others never see its queue empty.
+    fn simulate(machines: u32, noise: Duration, later_capacity: f64) -> (f64, f64) {
+        const SETTLING: u32 = 5_000;
         const TICKS: u32 = 10_000;
-        let (mut limit, start, least) = (Limit::default(), Instant::now(), Duration::from_micros(100));
+        let (throttles, start, least) = (Throttles::default(), Instant::now(), Duration::from_micros(100));
+        let mut deposits =
+            Vec::from_iter((0..machines).map(|id| (throttles.join(MachineId(id.into())), 0.0)));
         let (mut queued, mut mean) = (0.0, (0.0, 0.0));
-        for tick in 0..1000 + TICKS {
-            let offered = queued + limit.rate.unwrap_or(f64::MAX) * TICK;
-            let sent = offered.min(CAPACITY * TICK);
-            queued = (offered - sent).min(CAPACITY * 0.02);
-            let round_trip = least + noise + Duration::from_secs_f64(queued / CAPACITY);
-            let route = Route { bytes_acknowledged: 0, round_trip, least_round_trip: least };
-            limit.observe(start + Duration::from_secs_f64(TICK) * tick, sent as u64, route);
-            if tick >= 1000 {
-                mean = (mean.0 + sent / TICK / TICKS as f64, mean.1 + queued / CAPACITY / TICKS as f64);
+        for tick in 0..SETTLING + TICKS {
+            let capacity = if tick < 1000 { CAPACITY } else { later_capacity };
+            let delay = Duration::from_secs_f64(queued / capacity);
+            let round_trip = least + delay + if tick > 0 { noise } else { Duration::ZERO };
+            let sending = &mut deposits[..if tick < 200 { 1 } else { machines as usize }];
+            let now = start + Duration::from_secs_f64(TICK) * tick;
+            let shares = sending.iter_mut().map(|(throttle, bytes)| {
+                throttle.observe(now, Route { bytes_acknowledged: *bytes as u64, round_trip }) as f64
+            });
+            let offered = queued + shares.sum::<f64>() * TICK;
+            let (sent, count) = (offered.min(capacity * TICK), sending.len() as f64);
+            sending.iter_mut().for_each(|(_, bytes)| *bytes += sent / count);
+            queued = (offered - sent).min(capacity * 0.02);
+            if tick >= SETTLING {
+                let ticks = f64::from(TICKS);
+                mean = (mean.0 + sent / TICK / ticks, mean.1 + queued / capacity / ticks);
             }
         }
         mean
     }
 
     #[test]
-    fn a_link_is_kept_busy_and_its_queue_short() {
-        let (rate, delay) = simulate(Duration::ZERO);
-        assert!(rate > 0.9 * CAPACITY && delay < 0.0005, "{rate} {delay}");
+    fn a_link_is_kept_busy_and_its_queue_short_however_many_machines_the_deposits_go_to() {
+        for machines in [1, 7] {
+            let (rate, delay) = simulate(machines, Duration::ZERO, CAPACITY);
+            assert!(rate > 0.9 * CAPACITY && delay < 0.0005, "{machines} {rate} {delay}");
+        }
+    }
+
+    #[test]
+    fn the_queue_stays_short_when_others_take_most_of_the_link() {
+        let (rate, delay) = simulate(7, Duration::ZERO, CAPACITY / 3.0);
+        assert!(rate > 0.3 * CAPACITY && delay < 0.0005, "{rate} {delay}");
     }
 
     #[test]
     fn delay_from_elsewhere_does_not_starve_deposits() {
-        assert!(simulate(Duration::from_millis(5)).0 >= 0.99 * LEAST_SHARE * CAPACITY);
+        assert!(simulate(7, Duration::from_millis(5), CAPACITY).0 >= 0.99 * LEAST_SHARE * CAPACITY);
     }
 }
