@@ -1,5 +1,6 @@
 //! The names and positions that every other module speaks in.
 
+pub use regrow_crc::crc;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -92,14 +93,6 @@ impl Mark {
         }
         self
     }
-}
-
-/// Extends a digest, which starts at zero, so that it does not matter how the bytes are cut into pieces.
-#[inline]
-pub fn crc(so_far: u64, bytes: &[u8]) -> u64 {
-    let mut hasher = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, !so_far);
-    hasher.update(bytes);
-    hasher.finalize()
 }
 
 /// Names one checkpoint. Of two checkpoints of a rank, recovery prefers the greater.

@@ -29,6 +29,7 @@ impl OwnerLock {
         OwnerLock(AtomicUsize::new(0))
     }
 
+    #[inline]
     pub fn is_taken(&self) -> bool {
         self.0.load(Relaxed) != 0
     }
@@ -44,7 +45,10 @@ impl OwnerLock {
 
     #[inline]
     pub fn try_take(&self) -> Option<Taken<'_>> {
-        if !has_had_threads() && self.0.load(Relaxed) == 0 {
+        // An exchange that fails still waits for all earlier stores, and each call to MPI asks again for the stack that it is on.
+        if self.is_taken() {
+            return None;
+        } else if !has_had_threads() {
             self.0.store(thread(), Relaxed);
             std::sync::atomic::compiler_fence(Acquire);
             return Some(Taken(self));

@@ -11,7 +11,7 @@
 //!
 //! An acknowledgement is a header alone. It holds a sequence number in place of the context, and a check of that for a tag.
 
-use crate::ids::crc;
+use regrow_crc::crc_of_word;
 
 pub const SIZE: usize = 20;
 pub const TRAILER: usize = 8;
@@ -43,13 +43,14 @@ pub enum Header {
 /// This is the digest times x^64. It leaves them the digest times 1 + x^64, from which nothing is lost.
 #[inline]
 pub fn trailer(digest: u64) -> [u8; TRAILER] {
-    (!crc(!digest, &[0; TRAILER])).to_le_bytes()
+    (!crc_of_word(!digest, 0)).to_le_bytes()
 }
 
 /// Whether this is the right [`trailer`], judged by the stream's digest *after* it. That is at hand where a piece ends.
 #[inline]
 pub fn is_trailer(trailer: [u8; TRAILER], digest: u64) -> bool {
-    digest == u64::from_le_bytes(trailer) ^ crc(0, &trailer)
+    let trailer = u64::from_le_bytes(trailer);
+    digest == trailer ^ crc_of_word(0, trailer)
 }
 
 #[inline]

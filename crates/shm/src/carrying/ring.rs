@@ -3,7 +3,7 @@
 //! ```text
 //!            freed                     safe               end
 //!              v                         v                  v
-//! | header |   | record | record | ...   | record | record |   free   |       record: | length | CRC-32 | entries ...
+//! | header |   | record | record | ...   | record | record |   free   |       record: | length | sum | entries ...
 //! ```
 //!
 //! Positions only grow, and a record may wrap. The daemon reads only what is unsafe, unless a rank has to be recovered.
@@ -192,9 +192,7 @@ impl KeptRing {
 /// Neither zeros nor a record of the last time round pass for a record.
 #[inline]
 fn prefix(position: u64, entries: &[u8]) -> [u8; PREFIX] {
-    let mut checksum = crc32fast::Hasher::new_with_initial(position as u32 | 1 << 31);
-    checksum.update(entries);
-    (entries.len() as u64 | u64::from(checksum.finalize()) << 32).to_le_bytes()
+    (entries.len() as u64 | regrow_crc::crc(position | 1 << 63, entries) << 32).to_le_bytes()
 }
 
 impl Drop for KeptRing {

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The seal covers the header. In a *piece* of a stream the sum is the low half of the stream's digest at its end. Sender and receiver
-//! both work that out anyway, and only the receiver can check it. In any other frame it is the CRC-32 of the bytes.
+//! both work that out anyway, and only the receiver can check it. In any other frame it is that of the bytes alone.
 //!
 //! A piece says how many frames of [carried](regrow_protocol::carry) receipts its stream has had, so that it is not taken
 //! if one is missing. Such a frame has [`CARRIED`] for its stream, and a bit for each stream that it is for in place of a position.
@@ -17,6 +17,7 @@
 //! credit in place of a position.
 
 use crate::Corrupt;
+use regrow_crc::crc;
 
 pub const HEADER: usize = 20;
 pub const LONGEST_PIECE: usize = 32 << 10;
@@ -61,7 +62,7 @@ impl<'a> Frame<'a> {
         let shape = self.bytes.len() as u32 | u32::from(self.carried) << 16 | (self.stream as u32) << 26;
         match self.digest {
             Some(digest) => sealed(self.position, shape | IS_PIECE, digest),
-            None => sealed(self.position, shape, crc32fast::hash(self.bytes)),
+            None => sealed(self.position, shape, crc(0, self.bytes) as u32),
         }
     }
 
@@ -82,7 +83,7 @@ impl<'a> Frame<'a> {
         }
         let Some((body, rest)) = rest.split_at_checked(len) else { return Ok(None) };
         *bytes = rest;
-        if digest.is_none() && crc32fast::hash(body) != sum {
+        if digest.is_none() && crc(0, body) as u32 != sum {
             return Err(Corrupt);
         }
         Ok(Some(Frame { bytes: body, ..frame }))
