@@ -117,7 +117,8 @@ fn by_lines(state: u64, bytes: &[u8]) -> u64 {
     for line in lines {
         // SAFETY: a line is as long as the register.
         let next = _mm512_xor_si512(unsafe { _mm512_loadu_si512(line.as_ptr().cast()) }, carried);
-        (sums, carried) = (moved(sums, _mm512_broadcast_i32x4(factors::<512>()), next), _mm512_setzero_si512());
+        (sums, carried) =
+            (moved(sums, _mm512_broadcast_i32x4(factors::<512>()), next), _mm512_setzero_si512());
     }
     let to_last = _mm512_inserti32x4::<1>(_mm512_zextsi128_si512(factors::<384>()), factors::<256>());
     let to_last = _mm512_inserti32x4::<2>(to_last, factors::<128>());
@@ -135,7 +136,8 @@ fn fold(state: u64, bytes: &[u8]) -> (__m128i, __m128i) {
     let first = match (bytes.first_chunk(), head.first_chunk(), head.last_chunk()) {
         (Some(&first), ..) => u128::from_le_bytes(first),
         (_, Some(&low), Some(&high)) => {
-            u128::from(u64::from_le_bytes(low)) | u128::from(u64::from_le_bytes(high)) << (8 * head.len() - 64)
+            u128::from(u64::from_le_bytes(low))
+                | u128::from(u64::from_le_bytes(high)) << (8 * head.len() - 64)
         }
         _ => head.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)).into(),
     };

@@ -48,10 +48,8 @@ impl Checkpointer {
         }
     }
 
+    #[cold]
     pub fn is_due(&mut self, daemon: &RankEnd) -> bool {
-        if !daemon.is_capture_wanted() {
-            return false;
-        }
         // An archive of a rank that is on its way out would end the job again at every resume.
         if regrow_interpose::take_termination() {
             self.not_before = clock() + TERMINATION;

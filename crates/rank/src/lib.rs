@@ -31,7 +31,7 @@ pub use regrow_protocol::rank::{Address, ONE_SIDED, OneSided, Pattern, Payload, 
 pub use runtime::{Server, end_call};
 pub use stack::{allow_trampolines, apart, wipe_for_callback};
 
-use program_buffer::ProgramBuffer;
+use program_buffer::{Outgoing, ProgramBuffer};
 use regrow_interpose::Patience;
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
@@ -120,12 +120,18 @@ pub fn unrecorded_seconds() -> f64 {
 
 /// Copies `payload` into the sender log. The send is then complete.
 pub fn send(address: Address, payload: &dyn Payload) {
-    with(|runtime| runtime.send(address, payload, false));
+    with(|runtime| runtime.send(address, Outgoing::Gathered(payload), false));
+}
+
+/// The same, and quicker.
+pub fn send_bytes(address: Address, bytes: &[u8]) {
+    with(|runtime| runtime.send(address, Outgoing::Contiguous(bytes), false));
 }
 
 /// Like `send`, with a request that completes once a receive has matched the message.
 pub fn send_synchronous(address: Address, payload: &dyn Payload) -> Request {
-    with(|runtime| runtime.send(address, payload, true)).expect("a synchronous send has a request")
+    with(|runtime| runtime.send(address, Outgoing::Gathered(payload), true))
+        .expect("a synchronous send has a request")
 }
 
 /// Posts a receive.

@@ -119,6 +119,11 @@ impl Port for Link {
     }
 
     #[inline]
+    fn report_foreseen(&mut self, forecasts: u64, deliveries: u64) {
+        self.daemon().into_iter().for_each(|daemon| daemon.report_foreseen(forecasts, deliveries));
+    }
+
+    #[inline]
     fn wrote(&mut self, digest: u64) {
         self.daemon().into_iter().for_each(|daemon| daemon.note_written(digest));
     }

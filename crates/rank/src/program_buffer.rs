@@ -1,6 +1,31 @@
-//! Memory of the program's that a receive may write to.
+//! Memory of the program's that a send reads, or that a receive may write to.
 
-use regrow_protocol::rank::Buffer;
+use regrow_protocol::rank::{Buffer, Payload};
+
+/// Plain bytes are copied without a call through a table.
+#[derive(Clone, Copy)]
+pub enum Outgoing<'a> {
+    Contiguous(&'a [u8]),
+    Gathered(&'a dyn Payload),
+}
+
+impl Payload for Outgoing<'_> {
+    #[inline]
+    fn size(&self) -> usize {
+        match self {
+            Outgoing::Contiguous(bytes) => bytes.len(),
+            Outgoing::Gathered(payload) => payload.size(),
+        }
+    }
+
+    #[inline]
+    fn read(&self, offset: usize, room: &mut [u8]) {
+        match self {
+            Outgoing::Contiguous(bytes) => bytes.read(offset, room),
+            Outgoing::Gathered(payload) => payload.read(offset, room),
+        }
+    }
+}
 
 /// Memory that is not in one piece.
 pub trait Scattered {

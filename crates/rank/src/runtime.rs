@@ -13,11 +13,11 @@ use crate::guest;
 use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
-use crate::program_buffer::ProgramBuffer;
+use crate::program_buffer::{Outgoing, ProgramBuffer};
 use crate::recorder::Recorder;
 use interruption::Interrupted;
 use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread, thread_notes};
-use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Payload, Query, Request, Stall, Timing};
+use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
 use rustix::io::FdFlags;
@@ -337,7 +337,8 @@ impl Runtime {
         }
     }
 
-    pub fn send(&mut self, address: Address, payload: &dyn Payload, synchronous: bool) -> Option<Request> {
+    pub fn send(&mut self, address: Address, payload: Outgoing, synchronous: bool) -> Option<Request> {
+        let payload = &payload;
         self.prepare_to_communicate();
         // Replay may have ended since this call began.
         self.report_threads();
@@ -361,7 +362,7 @@ impl Runtime {
     pub fn send_last_messages(&mut self) {
         if self.pid == own_pid() {
             for address in std::mem::take(&mut self.last_messages) {
-                self.send(address, &[], false);
+                self.send(address, Outgoing::Contiguous(&[]), false);
             }
         }
     }
@@ -438,7 +439,7 @@ impl Runtime {
     #[inline]
     fn check_mappings(&mut self, may_have_received: bool) {
         if self.outside.has_mappings() {
-            self.session(|session| session.check_mappings(may_have_received));
+            rarely(|| self.session(|session| session.check_mappings(may_have_received)));
         }
     }
 
@@ -563,13 +564,17 @@ impl Runtime {
     #[inline]
     fn report_handlers(&mut self) {
         if regrow_interpose::has_handler_news() {
-            self.session(|session| session.report_handlers());
+            rarely(|| self.session(|session| session.report_handlers()));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn checkpoint_if_due(&mut self) {
-        if self.link.daemon().is_some_and(|daemon| self.checkpointer.is_due(daemon)) && self.has_joined {
+        if let Some(daemon) = self.link.daemon()
+            && daemon.is_capture_wanted()
+            && self.checkpointer.is_due(daemon)
+            && self.has_joined
+        {
             self.checkpoint();
         }
     }
@@ -626,18 +631,18 @@ impl Runtime {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn attend_to_files(&mut self) {
         if self.outside.needs_attention() {
-            self.look_outside(true, |session| session.prepare_to_communicate());
+            rarely(|| self.look_outside(true, |session| session.prepare_to_communicate()));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn prepare_to_communicate(&mut self) {
         self.await_turns();
         if self.outside.may_lose_children() {
-            self.session(|session| session.look_for_vanished_children());
+            rarely(|| self.session(|session| session.look_for_vanished_children()));
             self.check_mappings(false);
         }
         self.attend_to_files();
@@ -653,6 +658,13 @@ impl Runtime {
     fn stalled(&mut self, stall: Stall) -> ! {
         self.link.halt(stall.reason())
     }
+}
+
+/// Keeps what few calls need out of the way of all the others.
+#[cold]
+#[inline(never)]
+fn rarely(action: impl FnOnce()) {
+    action();
 }
 
 pub fn own_pid() -> u32 {

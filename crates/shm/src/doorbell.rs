@@ -30,6 +30,13 @@ impl Doorbell {
     #[inline]
     pub fn ring(&self) -> bool {
         fence(SeqCst);
+        self.ring_after_notice()
+    }
+
+    /// The same with no fence, which would wait for all that was published to reach memory. There must have been one since
+    /// the other side was given notice of it, and a sleeper that finds such a notice must look again soon.
+    #[inline]
+    pub fn ring_after_notice(&self) -> bool {
         self.0.load(Relaxed) != AWAKE && self.0.swap(AWAKE, Relaxed) != AWAKE
     }
 }

@@ -48,4 +48,5 @@ pub fn wake_daemon() {
 }
 
 /// Declares a plain access to bytes of a ring, which loom could not see otherwise.
+#[inline]
 pub fn accessing(_ring: usize, _offset: usize, _len: usize) {}

@@ -24,7 +24,11 @@ struct Layer {
 /// Where a call to one of this library's names has to go.
 #[inline]
 pub fn wrapper(name: &str) -> Option<usize> {
-    if LAYERS.get().is_some_and(Vec::is_empty) { None } else { find(name, false) }
+    if LAYERS.get().is_some_and(|layers| layers.last().is_none_or(|it| it.is_ahead)) {
+        None
+    } else {
+        find(name, false)
+    }
 }
 
 /// Where a Fortran binding's call to one of C's names has to go.

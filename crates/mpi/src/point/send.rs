@@ -34,8 +34,10 @@ impl Send {
 
     #[inline(always)]
     pub fn standard(&self) {
-        if let Some(address) = self.address {
-            regrow_rank::send(address, &self.data);
+        match (self.address, self.data.contiguous()) {
+            (Some(address), Some(_)) => regrow_rank::send_bytes(address, &self.data.packed()),
+            (Some(address), None) => regrow_rank::send(address, &self.data),
+            (None, _) => {}
         }
     }
 

@@ -53,6 +53,15 @@ pub fn is_trailer(trailer: [u8; TRAILER], digest: u64) -> bool {
     digest == trailer ^ crc_of_word(0, trailer)
 }
 
+/// The envelope and the payload, if `bytes` are exactly one sound message, after which the stream has this digest.
+#[inline]
+pub fn whole_message(bytes: &[u8], digest: u64) -> Option<(Envelope, &[u8])> {
+    let (header, rest) = bytes.split_first_chunk()?;
+    let (payload, &trailer) = rest.split_last_chunk()?;
+    let Header::Message(envelope) = Header::decode(header)? else { return None };
+    (envelope.len == payload.len() as u64 && is_trailer(trailer, digest)).then_some((envelope, payload))
+}
+
 #[inline]
 fn mix(tag: i32, context: u64, len: u64) -> u32 {
     let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);

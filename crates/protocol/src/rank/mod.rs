@@ -238,6 +238,11 @@ pub trait Port {
 
     fn report(&mut self, report: Report);
 
+    /// The commonest report, for a driver that has a shorter way for it.
+    fn report_foreseen(&mut self, forecasts: u64, deliveries: u64) {
+        self.report(Report::Foreseen { forecasts, deliveries });
+    }
+
     /// Notes a missed poll, overwriting the last note. The program may print something that depends
     /// on it without calling again, so the daemon makes the receipt itself when it reads output.
     fn missed(&mut self, call: Call);

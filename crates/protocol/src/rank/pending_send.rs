@@ -3,7 +3,7 @@
 use super::envelope::{self, Header};
 use super::{Payload, Port, Request};
 use crate::Rank;
-use crate::ids::crc;
+use regrow_crc::{crc, crc_of_word};
 
 /// A message on its way into the sender log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,23 +37,34 @@ impl PendingSend {
         digest: &mut u64,
     ) -> bool {
         port.append(self.to, self.len - self.appended, |room| {
-            *digest = self.fill(room, payload, *digest);
+            *digest = match room.len() == self.len && self.len > envelope::SIZE {
+                true => self.fill_whole(room, payload, *digest),
+                false => self.fill_part(room, payload, *digest),
+            };
             *digest as u32
         });
         self.appended == self.len
     }
 
-    #[inline]
-    fn fill(&mut self, room: &mut [u8], payload: &(impl Payload + ?Sized), mut digest: u64) -> u64 {
+    #[inline(always)]
+    fn fill_whole(&mut self, room: &mut [u8], payload: &(impl Payload + ?Sized), digest: u64) -> u64 {
+        self.appended = self.len;
+        let (body, trailer) = room.split_last_chunk_mut().expect("a message has a trailer");
+        let (header, rest) = body.split_first_chunk_mut().expect("and a header");
+        *header = self.header;
+        payload.read(0, rest);
+        let digest = crc(digest, body);
+        *trailer = envelope::trailer(digest);
+        crc_of_word(digest, u64::from_le_bytes(*trailer))
+    }
+
+    #[inline(never)]
+    fn fill_part(&mut self, room: &mut [u8], payload: &(impl Payload + ?Sized), mut digest: u64) -> u64 {
         let (at, trailer_at) = (self.appended, envelope::SIZE + payload.size());
         self.appended += room.len();
         let (body, end) = room.split_at_mut(room.len().min(trailer_at.saturating_sub(at)));
         let header = &self.header[at.min(envelope::SIZE)..self.appended.min(envelope::SIZE)];
-        match body.first_chunk_mut() {
-            // A constant length makes a move where there would be a call.
-            Some(start) if at == 0 => *start = self.header,
-            _ => body[..header.len()].copy_from_slice(header),
-        }
+        body[..header.len()].copy_from_slice(header);
         if body.len() > header.len() {
             payload.read(at.saturating_sub(envelope::SIZE), &mut body[header.len()..]);
         }

@@ -57,6 +57,7 @@ impl<B> Requests<B> {
         Requests { slots: Vec::new(), vacant: Vec::new() }
     }
 
+    #[inline(always)]
     pub fn insert(&mut self, state: State<B>) -> Request {
         let request = self.vacant.pop().unwrap_or_else(|| {
             self.slots.push(Slot { state: State::Vacant, forgotten: false });
@@ -151,6 +152,7 @@ impl<B> Requests<B> {
         all
     }
 
+    #[inline(always)]
     pub fn complete(
         &mut self,
         request: Request,
@@ -160,11 +162,12 @@ impl<B> Requests<B> {
     ) {
         *self.get_mut(request) = State::Complete { status, buffer, place };
         if self.slot(request).forgotten {
-            self.collect(request);
+            self.forget(request);
         }
     }
 
     /// Uses up a request, if it is complete.
+    #[inline(always)]
     pub fn collect(&mut self, request: Request) -> Option<(Status, Option<B>)> {
         if !self.is_complete(request) {
             return None;
@@ -174,6 +177,7 @@ impl<B> Requests<B> {
         Some((status, buffer))
     }
 
+    #[cold]
     pub fn forget(&mut self, request: Request) {
         self.slot(request).forgotten = true;
         self.collect(request);

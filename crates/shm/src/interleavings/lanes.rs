@@ -1,8 +1,11 @@
 //! The ends of a stream in a lane. A daemon that closes one must know exactly how far the rank has gone.
 
+use crate::doorbell::Doorbell;
 use crate::lane::{Inlet, Outlet};
+use crate::sync::{AtomicU64, fence};
 use loom::sync::Arc;
 use regrow_protocol::Mark;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 /// Runs both sides, and gives `judge` what each returned.
 fn race<T: Default + Send + Sync + 'static, R: Send + 'static, D: 'static>(
@@ -85,5 +88,25 @@ fn an_open_inlet_shows_only_marks_that_are_whole() {
         |(), shown| {
             assert!(shown.is_none_or(|shown| (1..=3).any(|number| shown == Some(mark(number)))), "{shown:?}")
         },
+    );
+}
+
+#[test]
+fn a_receiver_that_goes_to_sleep_sees_a_piece_or_its_claim_or_else_is_woken() {
+    race(
+        |(outlet, ..): &(Outlet, Doorbell, AtomicU64)| outlet.open(OPENED_AT),
+        |(outlet, doorbell, written)| {
+            assert!(outlet.claim(OPENED_AT, 10));
+            fence(SeqCst);
+            written.store(1, Release);
+            let wakes = doorbell.ring_after_notice();
+            outlet.note_shipped();
+            wakes
+        },
+        |(outlet, doorbell, written)| {
+            doorbell.doze();
+            outlet.is_under_way() || written.load(Acquire) == 1
+        },
+        |is_woken, stays_up| assert!(is_woken || stays_up),
     );
 }

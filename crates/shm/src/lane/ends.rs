@@ -75,6 +75,11 @@ impl Outlet {
         self.claimed.compare_exchange(self.claimed.load(Relaxed) & !CLOSED, at + len, AcqRel, Relaxed).is_ok()
     }
 
+    /// Whether anything has been claimed, and has yet to leave.
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.claimed.load(Relaxed) & !CLOSED != self.shipped.load(Acquire)
+    }
+
     /// All that was claimed has left.
     #[inline]
     pub(crate) fn note_shipped(&self) {

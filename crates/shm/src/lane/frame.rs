@@ -57,7 +57,7 @@ impl<'a> Frame<'a> {
         if self.stream == CARRIED { self.position } else { 1 << self.stream }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn header(&self) -> [u8; HEADER] {
         let shape = self.bytes.len() as u32 | u32::from(self.carried) << 16 | (self.stream as u32) << 26;
         match self.digest {

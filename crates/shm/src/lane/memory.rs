@@ -173,6 +173,7 @@ impl LaneMemory {
         self.header().state.0.fetch_or(BROKEN, Release);
     }
 
+    #[inline]
     pub fn is_broken(&self) -> bool {
         self.header().state.0.load(Acquire) != 0
     }

@@ -53,6 +53,8 @@ pub struct IncomingLanes {
     lanes: Vec<Lane>,
     /// The lane that is looked at first, so that none is starved.
     turn: usize,
+    /// How many more lanes had mail when all were last looked at.
+    fetched: usize,
     pub merger: Merger,
     buffer: Vec<u8>,
     /// The sockets that are still open, and the lane of each.
@@ -68,6 +70,7 @@ impl IncomingLanes {
         IncomingLanes {
             lanes: Vec::new(),
             turn: 0,
+            fetched: 0,
             merger: Merger::new(ranks),
             buffer: Vec::new(),
             polled: Vec::new(),
@@ -183,6 +186,11 @@ impl IncomingLanes {
     /// Passes the next piece of some stream to `consume`.
     #[inline]
     pub fn take<T>(&mut self, carrying: &mut Carrying, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
+        // What other cores have written arrives together, and while the first of it is being taken.
+        if self.fetched == 0 {
+            self.fetched = self.lanes.iter_mut().map(Lane::fetch).filter(|&has_mail| has_mail).count();
+        }
+        self.fetched = self.fetched.checked_sub(1)?;
         for _ in 0..self.lanes.len() {
             self.turn = if self.turn + 1 < self.lanes.len() { self.turn + 1 } else { 0 };
             let lane = &mut self.lanes[self.turn];
@@ -190,7 +198,6 @@ impl IncomingLanes {
             if !lane.has_mail() {
                 continue;
             }
-            lane.ring.prefetch(MOST_PREFETCHED);
             match lane.next_piece(&mut self.merger, carrying) {
                 Ok(Some((fresh, end))) => {
                     let bytes = &lane.private[fresh];
@@ -249,9 +256,11 @@ impl IncomingLanes {
         }
     }
 
-    /// Asks to be woken by whoever writes to a ring. Look once more after this.
-    pub fn doze(&self) {
+    /// Asks to be woken by whoever writes to a ring. Look once more after this. False if a sender may have missed that,
+    /// so that the rank must [look again soon](crate::doorbell::Doorbell::ring_after_notice).
+    pub fn doze(&self) -> bool {
         self.lanes.iter().for_each(|lane| lane.memory.stream(lane.index).receiver.doze());
+        !self.lanes.iter().any(|lane| lane.memory.outlet(lane.index).is_under_way())
     }
 
     pub fn rise(&self) {
@@ -268,6 +277,13 @@ impl Lane {
     fn has_mail(&mut self) -> bool {
         self.ring.prefetch(0);
         !self.is_blocked && (!self.untaken.is_empty() || self.ring.refresh())
+    }
+
+    /// Starts to fetch its mail, and says whether there is any.
+    #[inline]
+    fn fetch(&mut self) -> bool {
+        self.is_blocked = false;
+        self.has_mail().then(|| self.ring.prefetch(MOST_PREFETCHED)).is_some()
     }
 
     /// Commits the next fresh bytes of the stream. Gives their place in `private`, and the mark at their end.

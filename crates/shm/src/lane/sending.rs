@@ -1,5 +1,7 @@
 //! The lanes on which a rank ships, straight from the pages of its sender log.
 
+mod at_once;
+
 use super::batching::Batching;
 use super::frame::{CARRIED, Frame, LONGEST_PIECE, count_carried};
 use super::grant::Socket;
@@ -441,16 +443,21 @@ impl Lane {
         self.is_busy && !self.batching.as_ref().is_some_and(|it| it.is_waiting())
     }
 
+    #[cold]
+    fn give_up(&self) {
+        self.memory.note_broken();
+        for stream in &self.streams {
+            self.memory.outlet(stream.index).close();
+        }
+    }
+
     fn ship(&mut self, cargo: &mut Cargo) {
         self.batched = 0;
         let is_flushed = self
             .wire
             .post_all(&mut self.streams, &mut self.posted, &self.memory, cargo)
             .unwrap_or_else(|Broken| {
-                self.memory.note_broken();
-                for stream in &mut self.streams {
-                    self.memory.outlet(stream.index).close();
-                }
+                self.give_up();
                 true
             });
         self.is_busy = !is_flushed || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());

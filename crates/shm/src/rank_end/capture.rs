@@ -12,6 +12,7 @@ use std::time::Duration;
 const SOURCES_IN_A_RECORD: usize = 16;
 
 impl RankEnd {
+    #[inline]
     pub fn is_capture_wanted(&self) -> bool {
         self.header().from_daemon.captures_wanted.load(Acquire) != self.captures
     }

@@ -62,6 +62,11 @@ impl LoggerLanes {
     }
 
     #[inline]
+    pub fn is_stirred(&self) -> bool {
+        self.is_stirred || self.is_minding()
+    }
+
+    #[inline]
     pub fn is_minding(&self) -> bool {
         self.minded.is_some()
     }

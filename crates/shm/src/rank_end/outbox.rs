@@ -92,8 +92,17 @@ impl RankEnd {
     }
 
     /// Call before returning to the program.
-    #[inline]
+    #[inline(always)]
     pub fn leave(&mut self) {
+        let has_news = self.is_urgent | self.has_taken | self.has_stamped | self.carrying.has_given_up;
+        let is_stirred = self.sending.is_stirred() | self.loggers.is_stirred();
+        if has_news | is_stirred | self.header().from_rank.is_away.load(Relaxed).ne(&0) {
+            self.hand_over();
+        }
+    }
+
+    #[inline(never)]
+    fn hand_over(&mut self) {
         if self.will_linger() {
             return self.wake_daemon();
         }

@@ -2,7 +2,7 @@
 
 use super::RankEnd;
 use crate::holds::Hold;
-use crate::lane::{LONG_MESSAGE, is_worth_lending};
+use crate::lane::{Cargo, LONG_MESSAGE, is_worth_lending};
 use crate::layout::{MAPPED_AHEAD, Mapping, RECEIPT_RING, Setup};
 use crate::record::{Record, split_piece};
 use crate::ring::footprint;
@@ -220,6 +220,12 @@ impl Port for RankEnd {
                 let digest =
                     fill(unsafe { std::slice::from_raw_parts_mut(self.mapping.log(at, part), part) });
                 appended += part;
+                if len < LONG_MESSAGE && cleared.covers(needs) {
+                    let cargo = &mut Cargo { log: &self.mapping, cleared, carrying: &mut self.carrying };
+                    if self.sending.ship_at_once(to, at..at + part, digest, cargo) {
+                        continue;
+                    }
+                }
                 self.sending.append(to, at..at + part, digest, needs);
                 if has_lane {
                     self.ship_from_log(|sending, cargo| sending.ship_latest(to, len - appended, cargo));
@@ -244,7 +250,9 @@ impl Port for RankEnd {
     }
 
     fn report(&mut self, report: Report) {
-        if let Report::Receipt(_) | Report::Carried(_) | Report::Foreseen { .. } = report {
+        if let Report::Foreseen { forecasts, deliveries } = report {
+            return self.report_foreseen(forecasts, deliveries);
+        } else if let Report::Receipt(_) | Report::Carried(_) = report {
             if !self.setup.protected {
                 return;
             }
@@ -290,20 +298,27 @@ impl Port for RankEnd {
         self.gate.note_report(&report);
         self.receiving.note_report(&report);
         match report {
-            Report::Foreseen { forecasts, deliveries } => {
-                let is_same = std::mem::replace(&mut self.forecasts, forecasts) == forecasts;
-                if !(is_same
-                    && deliveries <= u16::MAX.into()
-                    && self.count(Counted::ForeseenDeliveries, deliveries as u32))
-                {
-                    self.mention(&Record::Report(report));
-                }
-            }
             Report::Needs { source, .. } if self.receiving.has_lane_from(source) => {
                 self.mention(&Record::Report(report))
             }
             _ if can_wait => self.mention(&Record::Report(report)),
             _ => self.tell(&Record::Report(report)),
+        }
+    }
+
+    #[inline]
+    fn report_foreseen(&mut self, forecasts: u64, deliveries: u64) {
+        if !self.setup.protected {
+            return;
+        }
+        self.has_unsaved = true;
+        self.gate.note_report(&Report::Foreseen { forecasts, deliveries });
+        let is_same = std::mem::replace(&mut self.forecasts, forecasts) == forecasts;
+        if !(is_same
+            && deliveries <= u16::MAX.into()
+            && self.count(Counted::ForeseenDeliveries, deliveries as u32))
+        {
+            self.mention(&Record::Report(Report::Foreseen { forecasts, deliveries }));
         }
     }
 

@@ -5,6 +5,7 @@ use crate::doorbell::ASLEEP;
 use crate::spin::Pause;
 use crate::sync;
 use regrow_protocol::lateness::Awaited;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -14,6 +15,10 @@ const POLLS_OF_A_WAIT: u32 = 2;
 /// From then on the rank tells its daemon what it waits for.
 const LONG_WAIT: Duration = Duration::from_millis(100);
 const POLLS_OF_A_LONG_WAIT: u32 = 1000;
+
+const LOOKS_AT_RINGS: usize = 16;
+/// The longest sleep of a rank that may not be woken for a message which is being written.
+const NAP: Duration = Duration::from_micros(200);
 
 impl RankEnd {
     /// Does what the lanes need of a rank that waits, and says whether anything has arrived.
@@ -40,11 +45,12 @@ impl RankEnd {
     /// Returns early, with true, when the wait has become long enough to [describe](Self::describe_wait).
     pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) -> bool {
         self.end_polling();
-        let deadline = if self.is_wait_described { Duration::MAX } else { crate::clock() + LONG_WAIT };
+        let began = crate::clock();
+        let deadline = if self.is_wait_described { Duration::MAX } else { began + LONG_WAIT };
         let awaited = if self.needs_page { Awaited::Page } else { Awaited::Message };
         // A rank whose long messages are leaving begins its wait anew, since its sleep would leave them to the daemon.
         let progress = self.will_linger().then(|| self.sending.progress());
-        let has_ended = self.wait_at_most(deadline, awaited, |end| {
+        let has_ended = self.wait_at_most(began..deadline, awaited, |end| {
             end.has_mail()
                 || progress.is_some_and(|progress| progress != end.sending.progress())
                 || end.needs_page && end.empty_pages.refresh()
@@ -82,7 +88,8 @@ impl RankEnd {
     pub fn hold_out(&mut self, deadline: Duration, capture_from: Duration) -> bool {
         let is_ready =
             |end: &mut RankEnd| end.has_mail() || end.is_capture_wanted() && crate::clock() >= capture_from;
-        crate::clock() < deadline && self.wait_at_most(deadline, Awaited::Choice, is_ready)
+        let began = crate::clock();
+        began < deadline && self.wait_at_most(began..deadline, Awaited::Choice, is_ready)
     }
 
     pub fn note_held_out_in_vain(&self, time: Duration) {
@@ -115,12 +122,12 @@ impl RankEnd {
     }
 
     pub(super) fn wait_until(&mut self, awaited: Awaited, is_ready: impl FnMut(&mut RankEnd) -> bool) {
-        self.wait_at_most(Duration::MAX, awaited, is_ready);
+        self.wait_at_most(crate::clock()..Duration::MAX, awaited, is_ready);
     }
 
     fn wait_at_most(
         &mut self,
-        deadline: Duration,
+        Range { start: began, end: deadline }: Range<Duration>,
         awaited: Awaited,
         is_ready: impl FnMut(&mut RankEnd) -> bool,
     ) -> bool {
@@ -128,25 +135,26 @@ impl RankEnd {
         self.end_polling();
         self.set_away(!serves_lanes && self.sending.is_stuck());
         self.wake_daemon();
-        let began = crate::clock();
         self.header().waits[awaited].start(began);
-        let is_in_time = self.spin_then_sleep(began, deadline, serves_lanes, is_ready);
-        self.header().waits[awaited].stop(crate::clock());
+        let (is_in_time, ended) = self.spin_then_sleep(began, deadline, serves_lanes, is_ready);
+        self.header().waits[awaited].stop(ended.unwrap_or_else(crate::clock));
         is_in_time
     }
 
+    /// Also gives the time, if that has just been read.
     fn spin_then_sleep(
         &mut self,
         began: Duration,
         deadline: Duration,
         serves_lanes: bool,
         mut is_ready: impl FnMut(&mut RankEnd) -> bool,
-    ) -> bool {
+    ) -> (bool, Option<Duration>) {
+        let mut just_now = Some(began);
         let spin = Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
         while !is_ready(self) {
             let now = crate::clock();
             if now >= deadline {
-                return false;
+                return (false, Some(now));
             }
             if now - began >= crate::log_growth::LONG_ENOUGH_TO_GROW {
                 self.log_growth.use_wait(&self.mapping, self.setup.page_size as usize);
@@ -154,20 +162,33 @@ impl RankEnd {
             if serves_lanes && self.receiving.found_socket_ready() {
                 self.spin.note_work(began, now);
             }
-            match self.spin.pause(began, now, spin) {
-                Pause::Spin => std::hint::spin_loop(),
+            let pause = self.spin.pause(began, now, spin);
+            match pause {
+                Pause::Spin => self.watch_rings(),
                 Pause::Yield => rustix::thread::sched_yield(),
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
+            just_now = (pause == Pause::Spin).then_some(now);
         }
-        true
+        (true, just_now)
+    }
+
+    /// A whole look takes several times as long as one at the rings, and a message would have to wait for its end.
+    #[inline]
+    fn watch_rings(&mut self) {
+        for _ in 0..if self.receiving.polled().is_empty() { LOOKS_AT_RINGS } else { 1 } {
+            if self.receiving.has_mail() {
+                return;
+            }
+            std::hint::spin_loop();
+        }
     }
 
     fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
         let most = most.min(self.mind_before_sleeping());
         self.step_away();
         self.header().rank_doorbell.doze();
-        self.receiving.doze();
+        let most = if self.receiving.doze() { most } else { most.min(NAP) };
         let lane_changes = self.lane_changes;
         // A lane that is new since then would not wake it.
         if !is_ready(self) && self.lane_changes == lane_changes {

@@ -11,6 +11,7 @@
 //! A writer may also [rewind](Writer::rewind) a ring that is empty, which needs no marker and so costs no room.
 
 use crate::sync::{self, AtomicU64};
+use std::arch::asm;
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -82,11 +83,13 @@ impl Ring {
         Reader { ring: self, read, written: read }
     }
 
+    #[inline]
     fn written(&self) -> &AtomicU64 {
         // SAFETY: promised to `new`.
         unsafe { &(*self.positions).from_writer.written }
     }
 
+    #[inline]
     fn rewound(&self) -> &AtomicU64 {
         // SAFETY: promised to `new`.
         unsafe { &(*self.positions).from_writer.rewound }
@@ -104,29 +107,46 @@ impl Ring {
         self.after_rewind(self.read().load(Acquire))
     }
 
+    #[inline]
     fn read(&self) -> &AtomicU64 {
         // SAFETY: promised to `new`.
         unsafe { &(*self.positions).read.0 }
     }
 
+    #[inline]
     fn accessing(&self, at: *const u8, len: usize) {
         sync::accessing(self.positions.addr(), at.addr() - self.bytes.addr(), len);
     }
 
     /// The address of a position, and how many bytes follow it before the end.
+    #[inline]
     fn locate(&self, position: u64) -> (*mut u8, usize) {
         let offset = position as usize & (self.capacity - PREFIX);
         (self.bytes.wrapping_add(offset), self.capacity - offset)
     }
 }
 
+#[inline]
 pub const fn footprint(len: usize) -> usize {
     PREFIX + len.next_multiple_of(PREFIX)
 }
 
 impl Writer {
     /// Publishes `parts` as one record, if there is room. Half of the capacity always fits eventually.
+    #[inline]
     pub fn push<const N: usize>(&mut self, parts: [&[u8]; N]) -> bool {
+        self.stage(parts).then(|| self.publish()).is_some()
+    }
+
+    /// Lets the reader see all that has been staged.
+    #[inline]
+    pub fn publish(&mut self) {
+        self.ring.written().store(self.written, Release);
+    }
+
+    /// The first half of [`push`](Self::push).
+    #[inline(always)]
+    pub fn stage<const N: usize>(&mut self, parts: [&[u8]; N]) -> bool {
         let len = parts.iter().map(|part| part.len()).sum();
         let size = footprint(len);
         assert!(size <= self.ring.capacity / 2, "a record of {len} bytes is too long for its ring");
@@ -157,7 +177,6 @@ impl Writer {
             }
         }
         self.written = end;
-        self.ring.written().store(end, Release);
         true
     }
 
@@ -165,11 +184,27 @@ impl Writer {
     /// The first lap is always whole, so that a later backlog finds every page there.
     #[inline]
     pub fn rewind(&mut self, distance: usize) {
-        let (_, to_end) = self.ring.locate(self.written);
-        let is_due = self.ring.capacity - to_end >= distance && self.written >= self.ring.capacity as u64;
-        if is_due && self.ring.read().load(Acquire) == self.written {
+        if self.is_rewind_due(distance) && self.ring.read().load(Acquire) == self.written {
             self.ring.rewound().store(self.written, Relaxed);
             self.written = self.ring.after_rewind(self.written);
+        }
+    }
+
+    #[inline]
+    fn is_rewind_due(&self, distance: usize) -> bool {
+        let (_, to_end) = self.ring.locate(self.written);
+        self.ring.capacity - to_end >= distance && self.written >= self.ring.capacity as u64
+    }
+
+    /// Starts to take the lines for the next `len` bytes from the reader's cache, which a push would otherwise wait for.
+    /// The reader keeps fetching the first.
+    #[inline]
+    pub fn prefetch(&self, len: usize, distance: usize) {
+        let next =
+            if self.is_rewind_due(distance) { self.ring.bytes } else { self.ring.locate(self.written).0 };
+        for line in (1..len / CACHE_LINE + 1).map(|line| next.wrapping_add(line.wrapping_mul(CACHE_LINE))) {
+            // SAFETY: a prefetch never faults, and a processor that lacks this one passes over it.
+            unsafe { asm!("prefetchw [{}]", in(reg) line, options(readonly, nostack, preserves_flags)) };
         }
     }
 
@@ -186,6 +221,7 @@ impl Writer {
 
 impl Reader {
     /// Looks at the writer's position, and says whether there is anything to read.
+    #[inline]
     pub fn refresh(&mut self) -> bool {
         self.written = self.ring.written().load(Acquire);
         if self.read != self.written {
@@ -195,7 +231,7 @@ impl Reader {
     }
 
     /// The next record of those that the last `refresh` saw, and what to `advance` to once it has been used.
-    #[inline]
+    #[inline(always)]
     fn peek_seen(&self) -> Result<Option<(&[u8], u64)>, Corrupt> {
         if self.read == self.written {
             return Ok(None);
@@ -253,11 +289,13 @@ impl Reader {
     }
 
     /// The room that the records take which the last `refresh` saw.
+    #[inline]
     pub fn unread(&self) -> u64 {
         self.written.wrapping_sub(self.read)
     }
 
     /// Passes the next record to `consume`, of those that the last `refresh` saw.
+    #[inline]
     pub fn pop_seen<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Corrupt> {
         let Some((record, next)) = self.peek_seen()? else { return Ok(None) };
         let consumed = consume(record);
@@ -265,6 +303,7 @@ impl Reader {
         Ok(Some(consumed))
     }
 
+    #[inline]
     pub fn pop<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Corrupt> {
         if self.read == self.written {
             self.refresh();

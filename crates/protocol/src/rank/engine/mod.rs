@@ -233,12 +233,22 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
+    #[inline(always)]
     fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
         self.progress_or(port, WhenFull::Wait)
     }
 
-    #[inline]
+    #[inline(always)]
     fn progress_or(&mut self, port: &mut impl Port, when_full: WhenFull) -> Result<Option<Missing>, Stall> {
+        let owes_any = self.replay.is_some()
+            | self.mailbox.has_matches_due()
+            | !self.mailbox.owed.is_empty()
+            | !self.acknowledgements.is_empty();
+        if owes_any { self.settle(port, when_full) } else { Ok(None) }
+    }
+
+    #[inline(never)]
+    fn settle(&mut self, port: &mut impl Port, when_full: WhenFull) -> Result<Option<Missing>, Stall> {
         let missing = self.replay_receipts(port)?;
         if self.is_sending {
             return Ok(missing);

@@ -7,7 +7,7 @@ use crate::rank::mailbox::Match;
 use crate::rank::predictor::{Plan, Serial, Timing};
 use crate::rank::requests::Expected;
 use crate::rank::{Buffer, Pattern, Port, Report};
-use crate::receipt::{Receipt, is_glance};
+use crate::receipt::{Call, Receipt, is_glance};
 use crate::short_receipt::Short;
 
 /// Which forecasts have stood in for receipts, and what the daemon has been told of that.
@@ -123,10 +123,7 @@ impl<B: Buffer> Engine<B> {
     pub(super) fn report_reliance(&mut self, port: &mut impl Port) {
         let Reliance { inherited, relied_on, reported, deliveries, .. } = &mut self.reliance;
         if std::mem::replace(reported, *relied_on) < *relied_on || *deliveries > 0 {
-            port.report(Report::Foreseen {
-                forecasts: *relied_on - *inherited,
-                deliveries: std::mem::take(deliveries),
-            });
+            port.report_foreseen(*relied_on - *inherited, std::mem::take(deliveries));
         }
     }
 
@@ -162,16 +159,22 @@ impl<B: Buffer> Engine<B> {
         }
     }
 
+    #[inline(always)]
     pub(super) fn record_misses(&mut self, port: &mut impl Port) {
         self.has_passed = false;
         if let Some(through) = self.missed.take() {
-            let is_observation = !std::mem::take(&mut self.has_missed_other);
-            let receipt = match is_glance(through) || is_glance(self.call) {
-                true => Short::receipt(&mut self.short_base, through, None),
-                false => Receipt::Missed { through },
-            };
-            port.report(self.report_of(receipt, is_observation));
+            self.record_misses_through(port, through);
         }
+    }
+
+    #[inline(never)]
+    fn record_misses_through(&mut self, port: &mut impl Port, through: Call) {
+        let is_observation = !std::mem::take(&mut self.has_missed_other);
+        let receipt = match is_glance(through) || is_glance(self.call) {
+            true => Short::receipt(&mut self.short_base, through, None),
+            false => Receipt::Missed { through },
+        };
+        port.report(self.report_of(receipt, is_observation));
     }
 }
 

@@ -1,9 +1,9 @@
 //! Cuts a stream into messages, and takes each payload to its receive or keeps it as unexpected.
 
-use super::{Mailbox, OVERHEAD, Unexpected, peer};
+use super::{Mailbox, OVERHEAD, Peer, Unexpected, peer};
 use crate::Rank;
 use crate::ids::crc;
-use crate::rank::envelope::{self, Header, TRAILER};
+use crate::rank::envelope::{self, Envelope, Header, TRAILER};
 use crate::rank::requests::State;
 use crate::rank::{Arrival, Buffer, ONE_SIDED, Port, Request, Stall, Status};
 use std::collections::VecDeque;
@@ -32,12 +32,31 @@ pub(super) enum Cursor {
 pub(super) const AT_HEADER: Cursor = Cursor::Header { bytes: [0; envelope::SIZE], filled: 0 };
 
 impl<B: Buffer> Mailbox<B> {
+    /// Most pieces are one whole message, whose receive is posted.
     #[inline(always)]
-    pub fn ingest(&mut self, Arrival { source, mut bytes, end, is_digested }: Arrival) -> Result<(), Stall> {
-        let taken = &mut peer(&mut self.peers, source).taken;
-        assert_eq!(taken.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
-        let (mut digest, mut undigested) = (taken.digest, bytes);
+    pub fn ingest(&mut self, arrival: Arrival) -> Result<(), Stall> {
+        let Arrival { source, bytes, end, is_digested } = arrival;
+        let Peer { taken, cursor, .. } = peer(&mut self.peers, source);
+        assert!(taken.position + bytes.len() as u64 == end.position, "a stream has a gap");
+        let before = taken.digest;
         (taken.position, taken.digest) = (end.position, end.digest);
+        if is_digested
+            && let Cursor::Header { filled: 0, .. } = cursor
+            && let Some((envelope, payload)) = envelope::whole_message(bytes, end.digest)
+            && let Some(request) = self.take_receive(source, envelope)
+        {
+            let sequence = peer(&mut self.peers, source).number_arrival();
+            self.bind(request, source, sequence, envelope, payload, true);
+            return Ok(());
+        }
+        self.cut(arrival, before)
+    }
+
+    /// `digest` is the stream's before this piece.
+    #[inline(never)]
+    fn cut(&mut self, arrival: Arrival, mut digest: u64) -> Result<(), Stall> {
+        let Arrival { source, mut bytes, end, is_digested } = arrival;
+        let mut undigested = bytes;
         let mut digest_before = |rest: &[u8]| {
             let len = undigested.len() - rest.len();
             let part = split_off(&mut undigested, len as u64);
@@ -126,8 +145,24 @@ impl<B: Buffer> Mailbox<B> {
         }
     }
 
+    /// Takes the first receive that accepts a new message out of its queue. In replay nothing is matched as it arrives.
+    #[inline(always)]
+    fn take_receive(&mut self, source: Rank, envelope: Envelope) -> Option<Request> {
+        let posted = &self.peers[source as usize].as_ref().filter(|_| self.live)?.posted;
+        let first =
+            |queue: &VecDeque<Request>| match self.accepting(queue.front().into_iter(), envelope).next() {
+                None if queue.len() > 1 => self.accepting(queue.iter(), envelope).next(),
+                front => front,
+            };
+        let (_, request, pattern) = match (first(posted), first(&self.wildcards)) {
+            (Some(named), Some(wildcard)) if wildcard.0 < named.0 => wildcard,
+            (named, wildcard) => named.or(wildcard)?,
+        };
+        self.unqueue(request, pattern);
+        Some(request)
+    }
+
     fn arrive(&mut self, source: Rank, header: &[u8; envelope::SIZE]) -> Result<(), Stall> {
-        let peer = peer(&mut self.peers, source);
         let envelope = match Header::decode(header).ok_or(Stall::Damaged(source))? {
             Header::Message(envelope) => envelope,
             Header::Acknowledgement(sequence) => {
@@ -135,19 +170,13 @@ impl<B: Buffer> Mailbox<B> {
                 return Ok(());
             }
         };
-        let sequence = peer.next_arriving;
-        peer.next_arriving += 1;
-        let posted = &self.peers[source as usize].as_ref().expect("it has sent this").posted;
-        let first = |queue: &VecDeque<Request>| self.accepting(queue.iter(), envelope).next();
-        let candidates = if self.live { [first(posted), first(&self.wildcards)] } else { [None; 2] };
+        let sequence = peer(&mut self.peers, source).number_arrival();
+        let receive = self.take_receive(source, envelope);
         let destined = if self.live { None } else { self.destine(source, envelope) };
-        let peer = super::peer(&mut self.peers, source);
-        let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
-        let receive = chosen.map(|(_, request, _)| request);
+        let peer = peer(&mut self.peers, source);
         peer.cursor = Cursor::Payload { receive, filled: 0, len: envelope.len + TRAILER as u64, trailer: 0 };
-        if let Some((_, request, pattern)) = chosen {
-            self.unqueue(request, pattern);
-            self.bind(request, source, sequence, envelope, &[]);
+        if let Some(request) = receive {
+            self.bind(request, source, sequence, envelope, &[], false);
         } else {
             self.arrivals += 1;
             peer.unexpected.push_back(Unexpected {
@@ -181,6 +210,15 @@ impl<B: Buffer> Mailbox<B> {
     }
 }
 
+impl Peer {
+    #[inline]
+    fn number_arrival(&mut self) -> u64 {
+        self.next_arriving += 1;
+        self.next_arriving - 1
+    }
+}
+
+#[inline]
 fn split_off<'a>(bytes: &mut &'a [u8], most: u64) -> &'a [u8] {
     let (part, rest) = bytes.split_at(most.min(bytes.len() as u64) as usize);
     *bytes = rest;

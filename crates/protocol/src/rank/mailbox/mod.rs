@@ -143,13 +143,18 @@ impl<B: Buffer> Mailbox<B> {
         let peer = peer(&mut self.peers, to);
         let sequence = peer.next_leaving;
         peer.next_leaving += 1;
-        let request = synchronous.then(|| self.requests.insert(State::Unacknowledged(to)))?;
+        synchronous.then(|| self.await_acknowledgement(to, sequence))
+    }
+
+    #[cold]
+    fn await_acknowledgement(&mut self, to: Rank, sequence: u64) -> Request {
+        let (peer, request) = (peer(&mut self.peers, to), self.requests.insert(State::Unacknowledged(to)));
         if let Some(next) = peer.early.remove(&sequence) {
             self.requests.complete(request, Status::default(), None, Some((to, next)));
         } else {
             peer.unacknowledged.push_back((sequence, request));
         }
-        Some(request)
+        request
     }
 
     /// The digest of all that has been appended for `to`.
@@ -268,14 +273,20 @@ impl<B: Buffer> Mailbox<B> {
             self.kept_back_bytes -= message.payload.len();
         }
         self.drawn_from = Some(source);
-        self.bind(request, source, message.sequence, message.envelope, &message.payload);
-        if whole {
-            self.finish_receive(request);
-        }
+        self.bind(request, source, message.sequence, message.envelope, &message.payload, whole);
     }
 
     /// The one place where a message and a receive are paired.
-    fn bind(&mut self, request: Request, source: Rank, sequence: u64, envelope: Envelope, so_far: &[u8]) {
+    #[inline(always)]
+    fn bind(
+        &mut self,
+        request: Request,
+        source: Rank,
+        sequence: u64,
+        envelope: Envelope,
+        so_far: &[u8],
+        is_whole: bool,
+    ) {
         let State::Posted { number, index, pattern, expected, mut buffer } = self.requests.take(request)
         else {
             unreachable!()
@@ -283,8 +294,12 @@ impl<B: Buffer> Mailbox<B> {
         if !so_far.is_empty() {
             buffer.write(0, so_far);
         }
-        *self.requests.get_mut(request) =
-            State::Filling { status: status(source, envelope), sequence, buffer };
+        let status = status(source, envelope);
+        if is_whole {
+            self.requests.complete(request, status, Some(buffer), Some((source, sequence)));
+        } else {
+            *self.requests.get_mut(request) = State::Filling { status, sequence, buffer };
+        }
         self.deliveries += 1;
         // The order of acknowledgements comes from that of their deliveries' receipts.
         let is_foreseen = !envelope.synchronous
@@ -337,6 +352,7 @@ impl<B: Buffer> Mailbox<B> {
         })
     }
 
+    #[inline(always)]
     fn queue(&mut self, pattern: Pattern) -> &mut VecDeque<Request> {
         match pattern.source {
             Some(source) => &mut peer(&mut self.peers, source).posted,
@@ -344,6 +360,7 @@ impl<B: Buffer> Mailbox<B> {
         }
     }
 
+    #[inline(always)]
     fn unqueue(&mut self, request: Request, pattern: Pattern) {
         let queue = self.queue(pattern);
         if queue.pop_front_if(|first| *first == request).is_none() {
@@ -379,6 +396,7 @@ fn accepts(pattern: Pattern, envelope: Envelope) -> bool {
     pattern.accepts(envelope.context, envelope.tag)
 }
 
+#[inline]
 fn status(source: Rank, envelope: Envelope) -> Status {
     Status { source, tag: envelope.tag, len: envelope.len, cancelled: false }
 }

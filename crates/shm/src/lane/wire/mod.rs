@@ -27,6 +27,11 @@ pub trait Wire: Send {
     /// The latest that is known of what all frames of this stream may cost together.
     fn credit(&mut self, stream: usize, memory: &LaneMemory) -> Result<u64, Broken>;
 
+    /// If it is nothing more than those.
+    fn rings(&mut self) -> Option<&mut ring::Rings> {
+        None
+    }
+
     fn socket(&self) -> Option<&Socket>;
 
     /// Whatever it had outside the heap did not come back.

@@ -1,16 +1,18 @@
 //! The receivers' rings. Within a machine they are the whole wire. Otherwise whoever reads the socket fills them.
 
 use super::{Broken, Wire};
-use crate::lane::frame::{Frame, HEADER};
+use crate::lane::frame::{CARRIED, Frame, HEADER};
 use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
 use crate::ring::Writer;
+use crate::sync::fence;
 use crate::{Address, fd};
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::Ordering::{Acquire, SeqCst};
 
 /// A stream whose receiver keeps up uses about this much of its narrow ring. A whole lap takes so many steps that each page would
 /// by then have left the caches, and the TLBs of all ranks that touch it.
 const USUAL_SPAN: usize = 6 << 10;
+const MOST_PREFETCHED: usize = 2 << 10;
 
 /// For each stream, its narrow and its wide ring, and how to wake its receiver.
 pub struct Rings(Vec<([Writer; 2], Address)>);
@@ -70,6 +72,28 @@ impl Rings {
         Ok(())
     }
 
+    /// Publishes a piece together with the carried frame that it follows. The piece must have been claimed since the last fence.
+    #[inline]
+    pub fn post_piece(&mut self, carried: &[u8], piece: Frame, memory: &LaneMemory) -> Result<(), Broken> {
+        // The claim is the notice that the doorbell needs, and has left this fence nothing to wait for.
+        fence(SeqCst);
+        let (shared, (rings, address)) = (memory.stream(piece.stream), &mut self.0[piece.stream]);
+        let span = if shared.is_wide() { usize::MAX } else { USUAL_SPAN };
+        let ring = &mut rings[usize::from(span != USUAL_SPAN)];
+        ring.rewind(span);
+        let first = Frame::new(CARRIED, piece.streams(), carried);
+        if !((carried.is_empty() || ring.stage([&first.header(), carried]))
+            && ring.push([&piece.header(), piece.bytes]))
+        {
+            return Err(Broken);
+        }
+        if shared.receiver.ring_after_notice() {
+            crate::sync::wake_rank(address, fd::inherited(fd::WAKE));
+        }
+        ring.prefetch(MOST_PREFETCHED.min(2 * HEADER + carried.len() + piece.bytes.len()), span);
+        Ok(())
+    }
+
     /// Wakes the receivers of these streams, if they sleep.
     #[inline]
     pub fn wake(&self, streams: u64, memory: &LaneMemory) {
@@ -97,6 +121,10 @@ impl Wire for Rings {
 
     fn credit(&mut self, stream: usize, memory: &LaneMemory) -> Result<u64, Broken> {
         Ok(memory.stream(stream).credit().load(Acquire))
+    }
+
+    fn rings(&mut self) -> Option<&mut Rings> {
+        Some(self)
     }
 
     fn socket(&self) -> Option<&Socket> {
