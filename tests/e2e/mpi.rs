@@ -169,8 +169,7 @@ fn a_flag_that_a_signal_handler_sets_can_be_broadcast() {
 }
 
 #[test]
-#[should_panic(expected = "a send has starved")]
-fn known_issue_waitany_returns_each_of_several_sends_that_are_renewed() {
+fn waitany_returns_each_of_several_sends_that_are_renewed() {
     let said = Job::run("-n 3", &Program::new("renewed_sends.c", "")).finish().stdout;
     assert!(said == "fair\n", "{said}");
 }

@@ -45,7 +45,7 @@ pub fn buffer_flush() -> Result<()> {
 }
 
 pub fn buffer_iflush(out: Slot<Request>) -> Result<()> {
-    out.set(request::SENT)
+    out.set(request::sent())
 }
 
 pub fn comm_attach_buffer(comm: Handle<Comm>, buffer: Buffer, size: i64) -> Result<()> {

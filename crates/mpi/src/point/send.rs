@@ -81,7 +81,7 @@ pub fn isend(
     out: Slot<Request>,
 ) -> Result<()> {
     send(buffer, count, datatype, to, tag, comm)?;
-    out.set(request::SENT)
+    out.set(request::sent())
 }
 
 pub fn issend(

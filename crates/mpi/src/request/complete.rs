@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use super::state::Stage;
-use super::{NULL, Outcome, Request, SENT, State, generalized, remove, take_state, with};
+use super::{NULL, Outcome, Request, State, age, generalized, is_sent, remove, take_state, with};
 use crate::abi::{Handles, Ints, Out, Section, Slot, Statuses};
 use crate::constants::{ERR_COUNT, ERR_IN_STATUS, SUCCESS, UNDEFINED};
 use crate::error::{Result, natural};
@@ -24,7 +24,7 @@ const FURTHER_PASSES: usize = 64;
 fn stage(handle: Handle<Request>) -> Result<Stage> {
     match handle.raw() {
         raw if raw == NULL.raw() => Ok(Stage::Idle),
-        raw if raw == SENT.raw() => Ok(Stage::Complete),
+        _ if is_sent(handle) => Ok(Stage::Complete),
         _ => with(handle, |request| request.state.stage()),
     }
 }
@@ -33,7 +33,7 @@ fn stage(handle: Handle<Request>) -> Result<Stage> {
 #[inline(always)]
 fn finish(requests: &Handles<Request>, index: usize) -> Result<Outcome> {
     let handle = requests.get(index)?;
-    if handle.raw() == NULL.raw() || handle.raw() == SENT.raw() {
+    if handle.raw() == NULL.raw() || is_sent(handle) {
         requests.set(index, NULL)?;
         return Ok(Outcome::of(Status::EMPTY));
     }
@@ -73,7 +73,7 @@ fn report_many(outcomes: impl Iterator<Item = Result<Outcome>>, statuses: Status
 }
 
 fn passes(handle: Handle<Request>) -> usize {
-    if handle == SENT { 0 } else { with(handle, |request| request.passes).unwrap_or(0) }
+    if is_sent(handle) { 0 } else { with(handle, |request| request.passes).unwrap_or(0) }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -117,7 +117,7 @@ impl Survey {
         for index in 0..natural(count, ERR_COUNT, "The count")? {
             let handle = requests.get(index)?;
             let stage = stage(handle)?;
-            if stage != Stage::Idle && handle != SENT {
+            if stage != Stage::Idle && !is_sent(handle) {
                 self.entries.push((index, handle));
             }
             match stage {
@@ -150,9 +150,6 @@ impl Survey {
             self.entries.iter().filter(|(place, _)| self.complete.binary_search(place).is_err())
         {
             with(handle, |request| request.passes = 0)?;
-        }
-        if wanted == Wanted::One {
-            self.complete.sort_by_cached_key(|&place| Reverse(requests.get(place).map_or(0, passes)));
         }
         Ok(is_active)
     }
@@ -221,6 +218,11 @@ impl Survey {
     }
 }
 
+/// Of several complete requests, the one that began first. The first in the array might be renewed for ever.
+fn oldest(requests: &Handles<Request>, complete: &[usize]) -> Option<usize> {
+    complete.iter().copied().min_by_key(|&place| Reverse(requests.get(place).map_or(0, age)))
+}
+
 fn report_one(
     requests: &Handles<Request>,
     chosen: Option<usize>,
@@ -262,7 +264,7 @@ pub fn waitall(count: i32, requests: Handles<Request>, statuses: Statuses) -> Re
 pub fn waitany(count: i32, requests: Handles<Request>, index: Out, status: Statuses) -> Result<()> {
     Survey::with(|survey| {
         let chosen = survey.wait_for(count, &requests, Wanted::One, progress::wait_any)?;
-        report_one(&requests, chosen.map(|chosen| chosen[0]), index, status)
+        report_one(&requests, chosen.and_then(|chosen| oldest(&requests, chosen)), index, status)
     })
 }
 
@@ -320,7 +322,7 @@ pub fn testany(
     Survey::with(|survey| {
         let chosen = survey.test_for(count, &requests, Wanted::One, regrow_rank::test_any)?;
         flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
-        report_one(&requests, chosen.and_then(|chosen| chosen.first().copied()), index, status)
+        report_one(&requests, chosen.and_then(|chosen| oldest(&requests, chosen)), index, status)
     })
 }
 
@@ -414,7 +416,7 @@ fn inspect_many(
 
 /// The outcome of a complete request, which stays as it is.
 fn inspect(handle: Handle<Request>, status: Statuses) -> Result<Outcome> {
-    if handle.raw() == SENT.raw() || stage(handle)? == Stage::Idle {
+    if is_sent(handle) || stage(handle)? == Stage::Idle {
         status.set_error(SUCCESS);
         return Ok(Outcome::of(Status::EMPTY));
     }

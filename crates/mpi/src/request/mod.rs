@@ -15,11 +15,13 @@ use crate::global::Global;
 use crate::handle::Handle;
 
 const NULL: Handle<Request> = Handle::new(REQUEST_NULL);
-/// Every send that was complete at once. As in MPICH, it takes no entry.
-pub const SENT: Handle<Request> = Handle::new(0x6c00_0001);
+/// A send that was complete at once takes no entry. Its handle is this and its [`serial`].
+const SENT: i32 = 0x6c00_0000;
+const SERIALS: i32 = (1 << 26) - 1;
 const FIRST_HANDLE: i32 = i32::MIN | REQUEST_NULL;
 
 static TABLE: Global<Table> = Global::new(Table { entries: Vec::new(), vacant: Vec::new() });
+static LATEST_SERIAL: Global<i32> = Global::new(0);
 
 struct Table {
     entries: Vec<Option<Request>>,
@@ -33,6 +35,34 @@ pub struct Request {
     sections: Vec<Section>,
     /// How many calls have returned other requests since this one was started or last looked at.
     passes: usize,
+    serial: i32,
+}
+
+/// Numbers an operation as it begins.
+#[inline(always)]
+fn serial() -> i32 {
+    LATEST_SERIAL.with(|latest| {
+        *latest = (*latest + 1) & SERIALS;
+        *latest
+    })
+}
+
+/// How many operations have begun since this one.
+fn age(handle: Handle<Request>) -> i32 {
+    let serial =
+        if is_sent(handle) { handle.raw() } else { with(handle, |request| request.serial).unwrap_or(0) };
+    LATEST_SERIAL.with(|latest| latest.wrapping_sub(serial) & SERIALS)
+}
+
+/// The request of a send that is complete already.
+#[inline(always)]
+pub fn sent() -> Handle<Request> {
+    Handle::new(SENT | serial())
+}
+
+#[inline(always)]
+fn is_sent(handle: Handle<Request>) -> bool {
+    handle.raw() & !SERIALS == SENT
 }
 
 #[inline(always)]
@@ -79,7 +109,7 @@ fn take_state(handle: Handle<Request>) -> Result<State> {
 /// Gives the program a request for an operation that has begun.
 #[inline(always)]
 pub fn give(state: State, out: Slot<Request>) -> Result<()> {
-    out.set(insert(Request { state, start: None, sections: Vec::new(), passes: 0 }))
+    out.set(insert(Request { state, start: None, sections: Vec::new(), passes: 0, serial: serial() }))
 }
 
 pub fn give_persistent(out: Slot<Request>, start: impl Fn() -> State + 'static) -> Result<()> {
@@ -88,6 +118,7 @@ pub fn give_persistent(out: Slot<Request>, start: impl Fn() -> State + 'static) 
         start: Some(Rc::new(start)),
         sections: Vec::new(),
         passes: 0,
+        serial: 0,
     }))
 }
 
@@ -112,7 +143,7 @@ fn start_one(handle: Handle<Request>) -> Result<()> {
         _ => bail!(ERR_REQUEST, "Only a persistent request that is not active can be started."),
     })??;
     let state = start();
-    with(handle, |request| (request.state, request.passes) = (state, 0))
+    with(handle, |request| (request.state, request.passes, request.serial) = (state, 0, serial()))
 }
 
 pub fn start(request: Slot<Request>) -> Result<()> {
@@ -125,7 +156,7 @@ pub fn startall(count: i32, requests: Handles<Request>) -> Result<()> {
 
 pub fn cancel(request: Slot<Request>) -> Result<()> {
     let handle = request.handle()?;
-    if handle.raw() == SENT.raw() {
+    if is_sent(handle) {
         return Ok(());
     }
     let targets = with(handle, |request| match &request.state {
@@ -139,7 +170,7 @@ pub fn cancel(request: Slot<Request>) -> Result<()> {
 
 pub fn request_free(slot: Slot<Request>) -> Result<()> {
     let handle = slot.handle()?;
-    if handle.raw() != SENT.raw() {
+    if !is_sent(handle) {
         match take_state(handle)? {
             // The program will still complete it, by a copy of the handle.
             State::Generalized(generalized) if generalized.abandon() => {
