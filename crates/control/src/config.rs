@@ -30,13 +30,6 @@ pub struct Config {
     pub protected: bool,
     /// Whether ranks may hand each other receipts that are not saved.
     pub carries: bool,
-    /// Whether ranks checkpoint on their [own schedules](regrow_protocol::durability), in place of rounds.
-    ///
-    /// With it, no rank pauses or waits for one that it does not talk to, and consensus has no part in a checkpoint. It is off
-    /// because only the simulator and the model check can drive it: the daemon does not yet keep a crashed rank's log, or read the
-    /// calendar, and the vault would send an image again to add one tail. Turn it on once the list at the end of
-    /// journal/own-schedules.md is done.
-    pub has_own_schedules: bool,
     pub copies: Copies,
     pub keep_archives: u32,
     /// How long the job must have been calm before ranks move by themselves. `None` for never.
@@ -67,7 +60,6 @@ impl Config {
             contacts: Vec::new(),
             protected: true,
             carries: false,
-            has_own_schedules: false,
             copies: Copies::Whole,
             keep_archives: crate::LEAST_ARCHIVES_KEPT,
             rebalance_after: None,

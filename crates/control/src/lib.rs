@@ -40,3 +40,5 @@ pub use view::{JobState, Standing, View};
 
 /// Warnings that differ only after this count as one.
 pub const FIGURES: &str = ". In figures: ";
+/// Begins the reason for a restart that is part of a recovery, and no failure of its own.
+pub const JUMPS: &str = "a sender was lost too, and has left out what is in its checkpoint";

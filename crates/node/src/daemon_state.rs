@@ -8,7 +8,7 @@ use crate::console::Console;
 use crate::cores::Cores;
 use crate::gauges::Totals;
 use crate::left_output::Sharing;
-use crate::log::{Log, Part};
+use crate::log::{KeptLog, Log, Part};
 use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
@@ -21,7 +21,7 @@ use mio::Registry;
 use regrow_job::tuning::Tuning;
 use regrow_job::{Reply, Sent};
 use regrow_protocol::machine::{
-    ArchiveStore, Consensus, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
+    ArchiveStore, Consensus, Manifest, Network, Peer, RankProcesses, SenderLogs, Tail, Task, Vaults,
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
@@ -65,6 +65,7 @@ pub struct DaemonState {
     pub binder: Option<crate::binding::Binder>,
     pub rank_processes: BTreeMap<Rank, RankProcess>,
     pub fetched: BTreeMap<Rank, Fetched>,
+    pub kept_logs: BTreeMap<Rank, KeptLog>,
     /// What ranks that have stopped left on their boards, for a successor on this machine.
     pub writes_made: BTreeMap<Rank, [u64; 2]>,
     /// The process ids of the ranks that have been stopped here, the latest first.
@@ -262,6 +263,24 @@ impl SenderLogs for DaemonIo<'_> {
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.log.free(stream, end);
         }
+    }
+
+    fn keep_log(&mut self, rank: Rank, parts: &[Tail]) {
+        let DaemonState { rank_processes, kept_logs, .. } = &mut *self.state;
+        kept_logs.remove(&rank).into_iter().for_each(drop_elsewhere);
+        if !parts.is_empty() {
+            kept_logs.insert(rank, KeptLog::new(log_of(rank_processes, rank), parts));
+        }
+    }
+
+    fn has_checked_kept(&mut self, rank: Rank, tails: &[Tail]) -> bool {
+        let DaemonState { kept_logs, workers, job, .. } = &mut *self.state;
+        kept_logs.get_mut(&rank).is_none_or(|kept| kept.poll_check(tails, workers, job.disk_timeout()))
+    }
+
+    fn prepend_kept(&mut self, rank: Rank, tail: Tail) -> Mark {
+        let DaemonState { rank_processes, kept_logs, .. } = &mut *self.state;
+        kept_logs.get(&rank).map_or(tail.base, |kept| kept.prepend_to(log_of(rank_processes, rank), tail))
     }
 
     fn is_output_full(&mut self, rank: Rank) -> bool {

@@ -209,6 +209,7 @@ pub fn start(
             binder: crate::binding::Binder::of(description, blocking)?,
             rank_processes: BTreeMap::new(),
             fetched: BTreeMap::new(),
+            kept_logs: BTreeMap::new(),
             writes_made: BTreeMap::new(),
             failed_ids: Vec::new(),
             console: None,
@@ -237,7 +238,7 @@ pub fn start(
     Ok((event_loop, serving))
 }
 
-/// Some connections are used only by rounds of checkpoints, whose calls should not have to wait for a handshake.
+/// Some connections are used only at checkpoints, whose calls should not have to wait for a handshake.
 fn idleness(checkpoint_every: Duration) -> Idleness {
     let after = (2 * checkpoint_every).clamp(Duration::from_secs(10), Duration::from_secs(120));
     Idleness { after, kept: 16 }

@@ -11,9 +11,6 @@ pub type Rank = u32;
 /// How many times a rank has been restarted.
 pub type Incarnation = u32;
 
-/// Numbers the rounds of checkpoints, from 1.
-pub type Round = u64;
-
 /// A reading of one process's monotonic clock. Readings of different machines are never compared.
 pub type Time = Duration;
 
@@ -109,9 +106,8 @@ pub struct CheckpointId {
 /// What a checkpoint depends on. One capture may be stored in both forms, and the second is then the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Basis {
-    /// Its tails leave out what receivers captured in this round. It counts only if that is committed.
-    /// With [own schedules](crate::durability) it leans on its receivers, and the number counts its revisions.
-    Provisional(Round),
+    /// It [leans](crate::durability) on what its receivers have captured. The number counts its revisions, from 1.
+    Provisional(u64),
     /// Its tails leave out only what durable checkpoints contain.
     SelfContained,
 }

@@ -3,10 +3,7 @@
 //! Any message may be lost, repeated or overtaken. Each states absolute positions, so the next
 //! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
 
-use crate::roster::Committed;
-use crate::{
-    CheckpointId, CopyId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Round, Time,
-};
+use crate::{CheckpointId, CopyId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Time};
 use serde::{Deserialize, Serialize};
 
 /// Nearly every frame is a payload for a rank. Those begin with this, which no other does, and have fixed fields.
@@ -70,8 +67,6 @@ pub enum Message {
     Inquire {
         writer: Writer,
         durable: Option<CheckpointId>,
-        /// This may go too, and so may others of its number from earlier rounds. None of those was committed.
-        discarded: Option<CheckpointId>,
     },
     Holding {
         writer: Writer,
@@ -85,43 +80,19 @@ pub enum Message {
         to: MachineId,
     },
 
-    /// The round has been called. If `ready`, this machine and all below it in the tree await its commit.
-    Round {
-        round: Round,
-        ready: bool,
-        /// No checkpoint was due on its caller's machine, so it is only for the ranks that fill logs.
-        is_for_logs: bool,
-        /// A sender is stopped for want of its commit.
-        is_urgent: bool,
-    },
-    /// From a receiver: what its capture in this round has taken of a sender's stream. It frees nothing.
-    /// A receiver that is absent from the round gives the stream's start.
-    Taken {
-        by: Rank,
-        of: Rank,
-        round: Round,
-        mark: Mark,
-    },
-    /// From a sender that has not had a [`Message::Taken`].
-    AskTaken {
-        by: Rank,
-        of: Rank,
-        round: Round,
-    },
-
     /// Makes a logger and vault refuse all earlier incarnations, and then say what they hold.
     Seal {
         by: IncarnationId,
-        committed: Committed,
     },
-    /// The body is the greatest [pledge](crate::durability::Pledge) that it has, if any.
     Sealed {
         by: IncarnationId,
         receipts: Option<ReceiptLog>,
-        /// All that recovery may use, even those that have been damaged.
+        /// All that it has had, even those that have been damaged.
         copies: Vec<CopyId>,
         /// The latest that it has been told is durable. This is only for counting.
         durable: Option<CheckpointId>,
+        /// The greatest that it has.
+        pledge: Option<Box<crate::durability::Pledge>>,
     },
     /// Asks a sealed logger for some of the receipts that `writer` left, from `at`.
     Read {
@@ -198,7 +169,6 @@ pub enum Message {
         comparison: Comparison,
     },
 
-    /// Only in a job whose ranks have their own schedules.
     Durability(crate::durability::Message),
 }
 

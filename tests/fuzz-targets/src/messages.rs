@@ -41,7 +41,13 @@ pub fn message_samples() -> Vec<Vec<u8>> {
         encode(&Message::Awaited { first: wait, last: wait, of: 1, hops: 2 }),
         encode(&Message::InVain(wait)),
         encode(&(payload, "tide")),
-        encode(&Message::Sealed { by: INCARNATION_ID, receipts, copies: Vec::new(), durable: None }),
+        encode(&Message::Sealed {
+            by: INCARNATION_ID,
+            receipts,
+            copies: Vec::new(),
+            durable: None,
+            pledge: None,
+        }),
         vec![0; 40],
     ]
 }

@@ -3,6 +3,7 @@
 
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, peer_of};
+use regrow_protocol::durability::{self, Depth, Notice, Stream};
 use regrow_protocol::message::{Message, Part, Pressure, StreamStatus};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Mark};
@@ -41,13 +42,13 @@ pub enum Bug {
     TrimEarly,
     /// A checkpoint leaves out the sender log's tail.
     LeaveTheTailOut,
-    /// Recovery uses a provisional checkpoint whose round was never committed.
+    /// Recovery uses a provisional checkpoint that was never certified.
     TrustProvisional,
-    /// Recovery passes over a provisional checkpoint whose round was committed.
-    ForgetCommit,
-    /// A machine that has merely heard of a round counts as ready for its commit.
-    CommitEarly,
-    /// A checkpoint that falls back keeps the tails that it had for its round.
+    /// Recovery passes over a provisional checkpoint that was certified.
+    ForgetCertificate,
+    /// A receiver that has merely captured counts as stored.
+    CertifyEarly,
+    /// A checkpoint that falls back keeps its short tails.
     FallBackWithShortTails,
     /// A send does not wait for the forecasts that have stood in for receipts.
     IgnoreForeseen,
@@ -111,9 +112,15 @@ impl Bug {
             }
             (Bug::TrustPartialCopy, Message::Receipts { span, .. }) => span.inherited = span.base,
             (Bug::TrimEarly, Message::Ack(ack)) => ack.covered = ack.received,
-            (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
-            (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
-            (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
+            (Bug::TrustProvisional, Message::Sealed { pledge: Some(it), .. }) => it.is_certified = true,
+            (Bug::ForgetCertificate, Message::Sealed { pledge: Some(it), .. }) => it.is_certified = false,
+            (Bug::CertifyEarly, Message::Durability(durability::Message::Announce(it))) => {
+                let streams = vec![Stream { sender: it.of, receiver: it.by.rank, taken: it.mark.position }];
+                let notice = Notice { depth: Depth { any: 0, in_rack: 0 }, rack_size: 0, streams };
+                let content =
+                    Content::Message(Message::Durability(durability::Message::Notice(notice)), Vec::new());
+                return vec![packet.clone(), Packet { content, ..packet }];
+            }
             (Bug::LogWithoutCarried, Message::Carried { .. }) => return Vec::new(),
             (Bug::LogWithoutCarried, Message::Receipts { carrying: Some(it), .. }) => {
                 it.ring_safe = it.ring_end

@@ -50,23 +50,23 @@ catalogue! {
     BOTH_LOST_WHILE_TRIMMING =
         Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Crash(1), Crash(0)]).calm(1).replicas(2, 2);
     THREE_REPLICAS = Scenario::new(&[&[Choose, Choose]], &[Die(HomeOf(0)), Die(HomeOf(0))]).replicas(3, 5);
-    /// The sender leaves out what the receiver has captured, and both crash, before or after the commit.
-    ROUND =
+    /// The sender leaves out what the receiver has captured, and both crash, before or after their certificates.
+    LEANING =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Choose, Receive, Checkpoint]], &[Crash(1), Crash(0)])
-            .calm(2).replicas(1, 2).in_rounds();
-    /// The sender stops waiting for the notice or the commit, which may come all the same.
-    IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(0)], ..ROUND };
-    /// The sender discards its checkpoint when the receiver's crash gives the round up, and a later one may be committed.
-    DISCARDED_ROUND = Scenario {
+            .calm(2).replicas(1, 2).leaning();
+    /// The sender stops waiting for the announcement or the notice, which may come all the same.
+    IMPATIENT_LEANING = Scenario { faults: &[Impatience(0), Crash(0)], ..LEANING };
+    /// The sender outwaits the receiver's crash, and may be certified on the strength of a successor's checkpoint.
+    HEAVY_LEANING = Scenario {
         programs: &[&[Choose, Send, CheckpointIfAsked, CheckpointIfAsked], &[Choose, Receive, CheckpointIfAsked]],
         faults: &[Crash(1), Impatience(0), Crash(0)],
         has_heavy_tails: true,
-        ..ROUND
+        ..LEANING
     };
     /// Each leaves out what the other has captured.
     CYCLE =
         Scenario::new(&[&[Send, Receive, Checkpoint], &[Send, Receive, Checkpoint]], &[Crash(0)])
-            .calm(2).replicas(1, 2).in_rounds();
+            .calm(2).replicas(1, 2).leaning();
 
     /// A zombie stores shares, or whole copies in place of one that fails, while its successor looks for them.
     ZOMBIE_SHARES = ZOMBIE_CHECKPOINT.calm(1).replicas(2, 3).storing(Coded);
@@ -201,11 +201,11 @@ catalogue! {
     LARGE_BOTH_CHECKPOINT =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive, Checkpoint]], &[Crash(1), Crash(0)])
             .calm(2).replicas(2, 2);
-    LARGE_ROUND = Scenario { faults: &[Crash(0)], ..ROUND }.replicas(2, 2);
+    LARGE_LEANING = Scenario { faults: &[Crash(0)], ..LEANING }.replicas(2, 2);
     LARGE_CYCLE = Scenario { faults: &[Crash(1), Crash(0)], ..CYCLE };
-    LARGE_IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(1), Crash(0)], ..ROUND };
-    LARGE_ROUND_ON_NEW_SET = Scenario { faults: &[Die(Bystander), Crash(0)], ..ROUND }.replicas(2, 3);
-    LARGE_ROUND_WITH_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..ROUND }.replicas(2, 3);
+    LARGE_IMPATIENT_LEANING = Scenario { faults: &[Impatience(0), Crash(1), Crash(0)], ..LEANING };
+    LARGE_LEANING_ON_NEW_SET = Scenario { faults: &[Die(Bystander), Crash(0)], ..LEANING }.replicas(2, 3);
+    LARGE_LEANING_WITH_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..LEANING }.replicas(2, 3);
     LARGE_BOTH_MACHINES_LOST =
         Scenario::new(&[&[Choose, Send], &[Receive]], &[Die(HomeOf(1)), Die(HomeOf(0))])
         .calm(2)
@@ -261,7 +261,7 @@ catalogue! {
     LARGE_LANE_SENDER_UNHURRIED = Scenario { is_brisk: false, ..LANE_SENDER_LOST };
     LARGE_LANE_RECEIVER_UNHURRIED = Scenario { is_brisk: false, ..LANE_RECEIVER_LOST }.whims(1);
     LARGE_LANE_REOPENED = Scenario { is_brisk: false, ..LANE_REOPENED }.whims(3);
-    LARGE_LANE_ROUND = LANE_BOTH_LOST.in_rounds();
+    LARGE_LANE_LEANING = LANE_BOTH_LOST.leaning();
     LARGE_LANE_FENCE = Scenario { is_brisk: false, ..LANE_FENCE }.whims(1);
     /// The successor has a checkpoint, so its ack may reach the source before its question or the roster does.
     LARGE_LANE_FENCE_AFTER_ACK = Scenario {

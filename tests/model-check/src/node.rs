@@ -7,6 +7,7 @@ use crate::packet::{Content, Packet, Purpose};
 use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
 use regrow_protocol::carry::{Entry, Mode, entries_of};
+use regrow_protocol::durability;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{
     ArchiveStore, Assurance, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer,
@@ -85,13 +86,12 @@ impl Node {
         let never = Duration::from_secs(1 << 30);
         // A receipt takes four bytes, so a log of two is copied in two batches that split one.
         let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, least_coded: 0, ..Limits::default() };
-        limits.between_rounds = never;
         // That receipt holds a first message for all before it, so nothing would be carried, or rest on a forecast.
         limits.notes_receivers = scenario.notes_receivers
             || scenario.mode == Mode::Daemon && !scenario.programs[0].ends_with(&[crate::Step::Finish]);
         limits.between_sweeps = if scenario.sweeps { Duration::ZERO } else { never };
-        if scenario.in_rounds {
-            (limits.between_rounds, limits.short_tails, limits.busy_receiver) = (Duration::ZERO, 0, 0);
+        if scenario.leans {
+            (limits.short_tails, limits.busy_receiver) = (0, 0);
         }
         if scenario.has_heavy_tails {
             limits.longest_tails = 0;
@@ -468,6 +468,11 @@ impl Network for DaemonIo<'_> {
         if let Message::Ack(ack @ Ack { by: Destination::Rank(rank), .. }) = message {
             self.process(*rank).ends.iter_mut().for_each(|ends| ends.note_ack(ack));
         }
+        // A call is only a hint, and so is all else where no checkpoint leans.
+        if matches!(message, Message::Durability(it) if !self.scenario.leans || matches!(it, durability::Message::Hint { .. }))
+        {
+            return;
+        }
         let mut message = message.clone();
         if let (Some(Bug::HideDamage), Message::Sealed { copies, .. }) = (self.scenario.bug, &mut message) {
             copies.retain(|id| self.state.vault.get(id) != Some(&None));
@@ -596,10 +601,12 @@ impl Consensus for DaemonIo<'_> {
         // The others only inform the user.
         if let Proposal::Settled { .. }
         | Proposal::Swept { .. }
-        | Proposal::Commit { .. }
+        | Proposal::Jump { .. }
         | Proposal::Halt { .. }
         | Proposal::Crashed { .. } = proposal
         {
+            self.output.proposals.push(proposal);
+        } else if let (Proposal::Repaired { .. }, true) = (&proposal, self.scenario.depends_on_repairs()) {
             self.output.proposals.push(proposal);
         }
     }

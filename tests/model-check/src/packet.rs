@@ -3,7 +3,7 @@
 use crate::lanes::LanePiece;
 use crate::process::Checkpoint;
 use regrow_protocol::message::Message;
-use regrow_protocol::{CopyId, Destination, Holder, IncarnationId, MachineId, Rank};
+use regrow_protocol::{CopyId, Destination, Holder, IncarnationId, MachineId, Rank, durability};
 use std::mem::{Discriminant, discriminant};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,6 +38,7 @@ pub type Flow = (
     MachineId,
     Discriminant<Content>,
     Option<Discriminant<Message>>,
+    Option<Discriminant<durability::Message>>,
     Option<Message>,
     Option<[IncarnationId; 2]>,
 );
@@ -52,6 +53,8 @@ impl Packet {
             self.message()
                 .filter(|it| !matches!(it, Message::Receipts { .. } | Message::Carried { .. }))
                 .map(discriminant),
+            self.message()
+                .and_then(|it| if let Message::Durability(it) = it { Some(discriminant(it)) } else { None }),
             self.question().cloned(),
             self.lane_piece().map(|piece| [piece.from, piece.to]),
         )
@@ -94,6 +97,11 @@ impl Packet {
                 ),
                 _
             ) | (Content::Message(Ack(_), _), Some(StreamStatus(_)))
+                | (Content::Message(Durability(durability::Message::Pledged { .. }), _), _)
+                | (
+                    Content::Message(Durability(durability::Message::Announce(_)), _),
+                    Some(Durability(durability::Message::Ask(_)))
+                )
                 | (Content::Fetched(..), _)
         )
     }

@@ -150,7 +150,9 @@ impl Process {
     fn step_program(&mut self, scenario: &Scenario) -> Vec<RankEvent> {
         let program = scenario.programs[self.incarnation_id.rank as usize];
         let Memory { driver: Some(driver), sent, step: next, .. } = &mut self.memory else {
-            return Vec::from_iter(self.step_without_engine(program));
+            return Vec::from_iter(
+                self.step_without_engine(program, scenario.leans && self.incarnation_id.incarnation > 0),
+            );
         };
         let mut link = Link { inbox: &mut self.inbox, sent, events: Vec::new(), ground: &mut self.ground };
         while let Some(&step) = program.get(*next) {
@@ -177,9 +179,13 @@ impl Process {
         link.events
     }
 
-    fn step_without_engine(&mut self, program: &[Step]) -> Option<RankEvent> {
+    fn step_without_engine(&mut self, program: &[Step], is_owed: bool) -> Option<RankEvent> {
         let peer = self.peer() as usize;
-        let event = match *program.get(self.memory.step)? {
+        let Some(&step) = program.get(self.memory.step) else {
+            // In place of the last checkpoint of a rank that has exited, which its repair may need.
+            return (is_owed && self.is_capture_wanted).then(|| self.capture());
+        };
+        let event = match step {
             Step::Choose => self.choose(Report::Receipt),
             Step::Observe => self.choose(Report::Carried),
             Step::Await(source) => {

@@ -13,7 +13,7 @@ pub enum Property {
     SavedIsKept,
     /// No incarnation starts from before a checkpoint that an earlier one has counted as durable.
     DurableIsKept,
-    /// No sender has freed a byte that the receiver's newest incarnation lacks.
+    /// No sender has freed a byte that the receiver's newest incarnation lacks, unless that can still jump to a checkpoint with it.
     FreedIsNotNeeded,
     /// What a receiver has is what its sender's newest incarnation sends.
     StreamsAgree,
@@ -103,7 +103,8 @@ impl Promised {
         Ok(promised)
     }
 
-    pub fn check(&self, processes: &[&Process], roster: &Roster) -> Result<(), Property> {
+    pub fn check(&self, nodes: &[&Node], roster: &Roster) -> Result<(), Property> {
+        let processes = Vec::from_iter(nodes.iter().flat_map(|node| node.state.processes.values()));
         let mut ends = processes.iter().flat_map(|process| &process.ends);
         require(ends.all(|ends| ends.has_told_all()), Property::SuccessorIsToldAll)?;
         let is_newest = |process: &&&Process| !roster.has_replaced(process.incarnation_id);
@@ -115,7 +116,16 @@ impl Promised {
                     process.incarnation_id.rank as usize,
                     &process.memory.arrived[sender.incarnation_id.rank as usize],
                 );
-                require(sender.freed[to] <= arrived.len(), Property::FreedIsNotNeeded)?;
+                let can_jump = || {
+                    let copies = nodes.iter().flat_map(|node| &node.state.vault);
+                    let mut stored =
+                        copies.filter(|(id, _)| id.checkpoint.rank as usize == to).flat_map(|(_, it)| it);
+                    roster.is_unrepaired(to as Rank)
+                        && stored.any(|it| {
+                            sender.freed[to] <= it.memory.arrived[sender.incarnation_id.rank as usize].len()
+                        })
+                };
+                require(sender.freed[to] <= arrived.len() || can_jump(), Property::FreedIsNotNeeded)?;
                 require(
                     agree(&sender.memory.sent[to], arrived) || !is_newest(&sender),
                     Property::StreamsAgree,

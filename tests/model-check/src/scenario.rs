@@ -69,7 +69,7 @@ pub enum Fault {
     Replace(Victim),
     /// Any one copy of a checkpoint rots. Its vault finds out when it next reads it.
     Damage,
-    /// The rank's machine stops waiting for whatever it waits for, such as a notice or a commit.
+    /// The rank's machine stops waiting for whatever it waits for, such as an announcement or a notice.
     Impatience(Rank),
 }
 
@@ -101,9 +101,9 @@ pub struct Scenario {
     pub notes_receivers: bool,
     /// Whether machines that have no rank hear of rosters, and so retire their replicas.
     pub bystanders_learn: bool,
-    /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
-    pub in_rounds: bool,
-    /// Whether a rank discards a checkpoint whose round is given up. Otherwise it falls back.
+    /// Whether checkpoints lean on each other. Otherwise each rank takes its own alone, with whole tails.
+    pub leans: bool,
+    /// Whether a rank waits for a restarted receiver to capture again. Otherwise it stores its tail.
     pub has_heavy_tails: bool,
     /// Only payloads, lanes, receipts, wait-for probes and rosters take time. All else arrives, or is decided, at once.
     pub is_brisk: bool,
@@ -133,7 +133,7 @@ impl Scenario {
             sweeps: false,
             notes_receivers: false,
             bystanders_learn: false,
-            in_rounds: false,
+            leans: false,
             has_heavy_tails: false,
             is_brisk: false,
             laggard: None,
@@ -192,8 +192,14 @@ impl Scenario {
         Scenario { bystanders_learn: true, ..self }
     }
 
-    pub const fn in_rounds(self) -> Scenario {
-        Scenario { in_rounds: true, ..self }
+    pub const fn leaning(self) -> Scenario {
+        Scenario { leans: true, ..self }
+    }
+
+    /// Whether it matters when a restarted rank is repaired, which otherwise only multiplies the rosters.
+    pub fn depends_on_repairs(&self) -> bool {
+        self.leans
+            || self.faults.iter().skip(1).any(|fault| matches!(fault, Fault::Die(_) | Fault::Replace(_)))
     }
 
     pub const fn brisk(self) -> Scenario {

@@ -301,8 +301,8 @@ impl System {
     }
 
     pub fn check(&self, steps: &Steps) -> Result<(), Property> {
-        let processes = self.live().flat_map(|(_, node)| steps.nodes[node].state.processes.values());
-        steps.promised[self.promised].check(&processes.collect::<Vec<_>>(), self.roster(steps))
+        let nodes = Vec::from_iter(self.live().map(|(_, node)| &steps.nodes[node]));
+        steps.promised[self.promised].check(&nodes, self.roster(steps))
     }
 
     /// Lets zombies die, time pass and everything arrive, until the job has recovered.
@@ -330,6 +330,7 @@ impl System {
             let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
             let status = node.machine.statuses().find(|status| status.incarnation_id == incarnation_id);
             placement.sets.len() == 1
+                && !(steps.scenario.depends_on_repairs() && self.roster(steps).is_unrepaired(rank))
                 && status.is_some_and(|status| status.receipts_saved == status.deliveries)
                 && node.state.processes[&rank].memory.step == steps.scenario.programs[rank as usize].len()
         })

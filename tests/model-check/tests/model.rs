@@ -38,9 +38,9 @@ holds! {
     a_senders_checkpoint_feeds_a_receiver_lost_with_it: BOTH_LOST;
     sender_and_receiver_may_be_lost_while_trimming: BOTH_LOST_WHILE_TRIMMING;
     three_replicas_survive_two_losses: THREE_REPLICAS;
-    a_round_counts_for_both_ranks_or_for_neither: ROUND;
-    a_rank_may_fall_back_from_a_round_that_is_committed: IMPATIENT_ROUND;
-    a_discarded_checkpoint_is_never_recovered_from: DISCARDED_ROUND;
+    a_receiver_is_brought_back_with_what_its_sender_left_out: LEANING;
+    a_rank_may_fall_back_while_its_notice_is_on_the_way: IMPATIENT_LEANING;
+    a_sender_may_lean_on_a_receivers_successor: HEAVY_LEANING;
     checkpoints_may_depend_on_each_other: CYCLE;
     a_zombie_makes_no_shares_durable_that_its_successor_lacks: ZOMBIE_SHARES;
     too_few_shares_may_come_and_go: STRAY_SHARES;
@@ -102,10 +102,10 @@ caught! {
     retiring_on_a_stale_roster_is_caught: STALE_ROSTERS, RetireOnStaleRoster breaks SavedIsKept;
     trimming_early_is_caught: RECEIVER_LOST.calm(0), TrimEarly breaks FreedIsNotNeeded;
     leaving_the_tail_out_is_caught: BOTH_LOST, LeaveTheTailOut breaks FreedIsNotNeeded;
-    trusting_an_uncommitted_checkpoint_is_caught: ROUND, TrustProvisional breaks FreedIsNotNeeded;
-    forgetting_a_commit_is_caught: ROUND, ForgetCommit breaks DurableIsKept;
-    committing_early_is_caught: ROUND, CommitEarly breaks FreedIsNotNeeded;
-    falling_back_with_short_tails_is_caught: ROUND, FallBackWithShortTails breaks FreedIsNotNeeded;
+    trusting_an_uncertified_checkpoint_is_caught: LEANING, TrustProvisional breaks FreedIsNotNeeded;
+    forgetting_a_certificate_is_caught: LEANING, ForgetCertificate breaks DurableIsKept;
+    certifying_early_is_caught: LEANING, CertifyEarly breaks FreedIsNotNeeded;
+    falling_back_with_short_tails_is_caught: LEANING, FallBackWithShortTails breaks FreedIsNotNeeded;
     sending_before_a_forecast_is_saved_is_caught: FORECAST_LOST.may_halt(), IgnoreForeseen breaks NewGroundIsNew;
     a_verdict_on_what_has_been_sent_is_caught: FORECAST_LOST.may_halt(), OverlookSent breaks NewGroundIsNew;
     a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerDuringReplay breaks NewGroundIsNew;

@@ -6,7 +6,7 @@ use crate::Promise;
 use crate::env::Packet;
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::{Message, Part, StreamStatus};
-use regrow_protocol::{Destination, IncarnationId};
+use regrow_protocol::{Destination, IncarnationId, durability};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Bug {
@@ -20,13 +20,19 @@ pub enum Bug {
     TrimEarly,
     /// A checkpoint leaves out the tail of the sender log.
     LeaveTailOut,
-    /// Recovery uses a provisional checkpoint whose round was never committed.
+    /// Recovery uses a provisional checkpoint that was never certified.
     TrustProvisional,
-    /// Recovery passes over a provisional checkpoint whose round was committed.
-    ForgetCommit,
-    /// A machine that has merely heard of a round counts as ready for its commit.
-    CommitEarly,
-    /// A checkpoint that falls back keeps the tails that it had for its round.
+    /// Recovery passes over a provisional checkpoint that was certified.
+    ForgetCertificate,
+    /// Each notice claims one hop more than is stored.
+    CertifyEarly,
+    /// A notice says nothing of the chains within a rack.
+    IgnoreChainsInRack,
+    /// A rank that lacks bytes is not restarted from its stored checkpoint.
+    NeverJump,
+    /// A daemon keeps nothing of a crashed rank's sender log.
+    DropLogAtCrash,
+    /// A checkpoint that falls back keeps its short tails.
     FallBackWithShortTails,
     /// A restarted rank decides afresh what its receipts had decided.
     IgnoreReceipts,
@@ -211,8 +217,10 @@ impl Bug {
             Bug::TrimEarly
             | Bug::LeaveTailOut
             | Bug::TrustProvisional
-            | Bug::ForgetCommit
-            | Bug::CommitEarly
+            | Bug::ForgetCertificate
+            | Bug::CertifyEarly
+            | Bug::IgnoreChainsInRack
+            | Bug::DropLogAtCrash
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
             Bug::VerdictUnasked | Bug::UnderstateEnd | Bug::SkipFence | Bug::FenceIgnoresClaims => {
@@ -222,7 +230,7 @@ impl Bug {
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour | Bug::CommitAfterClose | Bug::MoveUnasked => Promise::SurvivorsGoOn,
             Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,
-            Bug::NeverRewind | Bug::NeverPassOn => Promise::NeverHangs,
+            Bug::NeverRewind | Bug::NeverPassOn | Bug::NeverJump => Promise::NeverHangs,
             Bug::PrintRepeats | Bug::TrustJoin => Promise::OutputOnce,
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
@@ -285,8 +293,8 @@ impl Bug {
             (Bug::TrimEarly, Message::Ack(ack)) if matches!(ack.by, Destination::Rank(_)) => {
                 ack.covered = ack.received;
             }
-            (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
-            (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
+            (Bug::TrustProvisional, Message::Sealed { pledge: Some(it), .. }) => it.is_certified = true,
+            (Bug::ForgetCertificate, Message::Sealed { pledge: Some(it), .. }) => it.is_certified = false,
             (Bug::CountShareAsWhole, Message::Holding { copies, .. }) => {
                 copies.iter_mut().for_each(|copy| copy.share = None)
             }
@@ -297,7 +305,10 @@ impl Bug {
                 .iter_mut()
                 .filter(|copy| Some(copy.checkpoint) > *durable)
                 .for_each(|copy| copy.share = None),
-            (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
+            (Bug::CertifyEarly, Message::Durability(durability::Message::Notice(it))) => it.depth.any += 1,
+            (Bug::IgnoreChainsInRack, Message::Durability(durability::Message::Notice(it))) => {
+                it.depth.in_rack = u32::MAX
+            }
             (Bug::CryWolf, Message::Ack(ack)) => ack.received.digest ^= 1,
             (Bug::NeverRewind, Message::Ack(ack)) => ack.rewind = false,
             (Bug::IgnoreWindows, Message::Ack(ack)) => ack.limit += 1 << 30,

@@ -144,10 +144,15 @@ impl Env {
         if let Some(meter) = &mut self.meter {
             meter.count_packet(&packet);
         }
-        let is_lost_batch = matches!(packet.message, Message::Receipts { .. } | Message::Carried { .. })
-            && from != to
-            && end(from).is_some_and(|from| self.now < self.network.sites[from].loses_batches_until);
-        if is_lost_batch || self.censor.as_ref().is_some_and(|censor| censor(from, to, &packet.message)) {
+        let site = end(from).filter(|_| from != to).map(|from| &self.network.sites[from]);
+        let is_lost = site.is_some_and(|site| match &packet.message {
+            Message::Receipts { .. } | Message::Carried { .. } => self.now < site.loses_batches_until,
+            Message::Durability(regrow_protocol::durability::Message::Pledge { pledge, .. }) => {
+                pledge.is_certified && self.now < site.loses_certificates_until
+            }
+            _ => false,
+        });
+        if is_lost || self.censor.as_ref().is_some_and(|censor| censor(from, to, &packet.message)) {
             return;
         }
         let [first, repeat] = self.network.arrivals(from, to, self.now, &mut self.rng);

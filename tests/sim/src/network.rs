@@ -66,6 +66,7 @@ pub struct Site {
     /// Whatever was on its way then is lost.
     pub reset: Time,
     pub loses_batches_until: Time,
+    pub loses_certificates_until: Time,
     /// Since when it has been connected to the present console.
     pub console: Option<Time>,
     /// The latest arrival on each connection from here, which later packets usually follow.
@@ -98,6 +99,7 @@ impl Network {
             cut: None,
             reset: Time::ZERO,
             loses_batches_until: Time::ZERO,
+            loses_certificates_until: Time::ZERO,
             console: None,
             last_arrival: BTreeMap::new(),
             last_departure: BTreeMap::new(),

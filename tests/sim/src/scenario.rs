@@ -37,8 +37,6 @@ pub struct Scenario {
     pub lanes: Option<LaneSettings>,
     pub carrying: CarrySettings,
     pub checkpoint_every: Duration,
-    /// In place of rounds.
-    pub has_own_schedules: bool,
     pub archive_every: Option<Duration>,
     /// When the user asks the job to stop.
     pub stop_after: Option<Duration>,
@@ -127,9 +125,9 @@ pub struct Focus {
     /// Store checkpoints as shares, often on more machines, and aim more failures of disks and machines at them
     #[arg(long)]
     pub shares: bool,
-    /// Let ranks checkpoint on their own schedules, in place of rounds. A seed is otherwise the same
+    /// Begin every run by losing senders whose checkpoints are durable with receivers whose are not, and aim faults at the jumps
     #[arg(long)]
-    pub own_schedules: bool,
+    pub jumps: bool,
     /// Leave every payload to the daemons, rather than in one run of five
     #[arg(long)]
     pub no_lanes: bool,
@@ -170,7 +168,6 @@ impl Scenario {
             lanes: None,
             carrying: CarrySettings { has_logger_lanes: false, ..CarrySettings::roomy(Mode::Carry) },
             checkpoint_every: Duration::from_secs(1 << 20),
-            has_own_schedules: false,
             archive_every: None,
             stop_after: None,
             origin: None,
@@ -201,7 +198,12 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
-        scenario.has_own_schedules = focus.own_schedules;
+        if focus.jumps && scenario.protected {
+            let rng = &mut Rng::new(seed.rotate_left(8) ^ 5);
+            scenario.limits.short_tails = 0;
+            scenario.checkpoint_every = scenario.checkpoint_every.min(rng.millis(10, 100));
+            scenario.faults.splice(..0, faults::towards_jumps(rng));
+        }
         if focus.rebalancing && scenario.protected {
             let rng = &mut Rng::new(seed.rotate_left(24) ^ 3);
             (scenario.rebalance_after, scenario.replaced) = (Some(rng.millis(1, 300)), 100);
@@ -454,7 +456,7 @@ fn draw_limits(rng: &mut Rng, log_size: usize) -> Limits {
         stderr_per_checkpoint: Limits::default().stderr_per_checkpoint,
         short_tails: rng.pick(&[0, 0, 0, 16, 100]),
         busy_receiver: rng.scale(1, log_size) as u64,
-        between_rounds: rng.millis(1, 1000),
+        least_patience: rng.millis(1, 1000),
         ..Limits::default()
     }
 }

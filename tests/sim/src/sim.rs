@@ -213,7 +213,6 @@ impl Sim {
                 contacts: self.daemons.iter().map(|daemon| daemon.description.address).collect(),
                 protected: scenario.protected,
                 carries: scenario.carries(),
-                has_own_schedules: scenario.has_own_schedules,
                 copies: scenario.copies,
                 wait_for_machines: scenario.wait_for_machines,
                 wait_for_founders: Duration::from_secs(10),

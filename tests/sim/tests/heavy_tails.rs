@@ -1,5 +1,6 @@
-//! Ranks with heavy tails wait for a round, or capture again, where others would store their whole logs.
+//! Ranks with heavy tails wait for their receivers, where others would store their whole logs.
 
+use regrow_protocol::durability;
 use regrow_protocol::machine::Limits;
 use regrow_protocol::message::Message;
 use regrow_sim::workload::Workload;
@@ -14,26 +15,37 @@ fn ring() -> Story {
     Story::new(Scenario { checkpoint_every: SECOND, limits, ..Scenario::calm(Workload::ring(4, 3000), 3) })
 }
 
-/// All its ranks have stored provisional checkpoints, of which the root never hears.
+/// All its ranks have stored provisional checkpoints, and no notice of that arrives.
 fn stuck_ring() -> Story {
     let mut job = ring();
-    job.lose_messages(|_, _, message| matches!(message, Message::Round { ready: true, .. }));
-    job.run_until(|job| (0..4).all(|rank| job.holders_of(rank).len() >= 3));
+    job.lose_messages(|_, _, message| matches!(message, Message::Durability(durability::Message::Notice(_))));
+    job.run_until(|job| (0..4).all(|rank| job.holders_of(rank).len() >= 3)).run_for(SECOND / 10);
     assert_eq!(job.count("provisional checkpoints"), 4);
     job
 }
 
-fn stored_whole(job: &Story) -> u64 {
-    job.count("durable checkpoints") - job.count("committed checkpoints")
+const TOO_LONG: &str = "deposits with tails that are too long";
+
+#[test]
+fn a_loss_amid_the_deposits_makes_no_rank_store_heavy_tails() {
+    let mut job = ring();
+    job.lose_messages(
+        |_, _, it| matches!(it, Message::Holding { writer, .. } if writer.incarnation_id.rank == 2),
+    );
+    job.run_until(|job| (0..4).all(|rank| job.holders_of(rank).len() >= 3));
+    job.lose_machines_of([2]).await_incarnation(2, 1).lose_messages(|_, _, _| false);
+    job.run_until(|job| (0..4).all(|rank| job.checkpoints_of(rank) > 0));
+    assert_eq!(job.count(TOO_LONG), 0);
+    job.lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
 }
 
 #[test]
-fn a_loss_during_a_round_makes_no_survivor_store_heavy_tails() {
+fn a_loss_just_before_the_certificates_makes_no_survivor_store_heavy_tails() {
     let mut job = stuck_ring();
     job.lose_machines_of([2]).await_incarnation(2, 1).lose_messages(|_, _, _| false);
     job.run_until(|job| (0..4).all(|rank| job.checkpoints_of(rank) > 0));
-    assert_eq!((job.count("provisional checkpoints discarded"), stored_whole(&job)), (3, 0));
-    job.lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
+    assert_eq!(job.count("checkpoints that fell back"), 0);
+    job.run_until(|job| job.can_lose() == 2).lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
 }
 
 #[test]
@@ -41,23 +53,16 @@ fn a_sender_stores_no_heavy_tail_that_its_receiver_has_yet_to_replay() {
     let mut job = ring();
     job.run_for(SECOND * 3 / 4).lose_messages(|_, _, message| matches!(message, Message::Payload { .. }));
     job.crash(2).await_incarnation(2, 1).run_for(5 * SECOND);
-    assert_eq!([0, 1, 3].map(|rank| job.checkpoints_of(rank)), [0; 3]);
+    assert_eq!(([0, 1, 3].map(|rank| job.checkpoints_of(rank)), job.count(TOO_LONG)), ([0; 3], 0));
     job.heal().finish().assert_same_as_failure_free();
 }
 
 #[test]
-fn a_late_commit_makes_no_rank_store_heavy_tails() {
+fn late_notices_make_no_rank_store_heavy_tails() {
     let mut job = stuck_ring();
     assert_eq!(job.run_for(15 * SECOND).count("checkpoints that fell back"), 0);
-    job.heal().run_until(|job| job.count("committed checkpoints") == 4);
+    job.heal().run_until(|job| job.count("certified checkpoints") == 4);
     job.finish().assert_same_as_failure_free();
-}
-
-#[test]
-fn the_vaults_drop_a_discarded_checkpoint_before_the_next_comes() {
-    let mut job = stuck_ring();
-    job.crash(2).run_until(|job| job.holders_of(0).is_empty());
-    assert_eq!(job.count("provisional checkpoints"), 4);
 }
 
 #[test]
@@ -70,7 +75,7 @@ fn every_promise_holds_under_every_fault_when_tails_are_heavy() {
         scenario
     });
     assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
-    for what in ["provisional checkpoints discarded", "captures discarded", "checkpoints that fell back"] {
+    for what in ["tails stored for slow receivers alone", "checkpoints that fell back"] {
         assert!(summary.tally.contains_key(what), "no run had {what}");
     }
 }

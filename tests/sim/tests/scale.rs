@@ -14,7 +14,6 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         calm_seconds: 12,
         state_mib: 16,
         shares: false,
-        own_schedules: false,
         link_mib_s: 100,
         cold_ms: 0,
         readings: 0,

@@ -90,7 +90,6 @@ impl Control {
                 config.past.iter().fold(
                     Ledger::new(config.k, config.protected)
                         .carrying(config.carries)
-                        .on_own_schedules(config.has_own_schedules)
                         .storing(config.copies)
                         .rebalancing_after(config.rebalance_after)
                         .keeping_archives(config.keep_archives),

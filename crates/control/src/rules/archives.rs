@@ -119,12 +119,7 @@ impl Ledger {
         let unix_ms = self.unix_ms;
         let roster = self.revise();
         let next = match phase {
-            Phase::Preparing => {
-                // The cut needs a round that no rank has been in or stayed out of.
-                roster.round += 1;
-                roster.archives.round = roster.round;
-                Phase::Cutting
-            }
+            Phase::Preparing => Phase::Cutting,
             Phase::Cutting => {
                 (roster.archives.cut, roster.archives.cut_unix_ms) = (number, unix_ms);
                 Phase::Writing

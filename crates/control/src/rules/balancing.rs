@@ -95,6 +95,10 @@ impl Ledger {
             self.balancing.has_uneven_sets |= self.balancing.stirred_ms.take().is_some();
             self.judge_paces();
             self.begin_moves();
+            self.spread_duties();
+            if self.balancing.has_uneven_sets {
+                self.review_at(self.unix_ms + REVIEW_MS);
+            }
         }
     }
 

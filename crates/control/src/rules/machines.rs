@@ -262,9 +262,6 @@ impl Ledger {
     }
 
     /// Gives a new set to each rank whose last is not its incarnation's, or not its machine's.
-    ///
-    /// That gives up the open round. Recovery may already have passed over a provisional checkpoint,
-    /// and repair copies only durable ones.
     pub(super) fn append_sets(&mut self) {
         let roster = Arc::make_mut(&mut self.roster);
         let before = roster.ranks.clone();
@@ -278,7 +275,7 @@ impl Ledger {
             }
         }
         if roster.ranks != before {
-            roster.round += 1;
+            roster.layout += 1;
             self.seat_hosts();
             self.begin_era();
         }

@@ -84,7 +84,6 @@ impl Ledger {
             Proposal::Immovable { incarnation_id, order, .. } => {
                 holds(incarnation_id, &|_| self.roster.order_for(incarnation_id.rank) == Some(*order))
             }
-            Proposal::Commit { round } | Proposal::GiveUpRound { round } => *round == self.roster.round,
             Proposal::Swept { era } => *era == self.roster.era && !self.is_swept(),
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { incarnation_id, .. }
@@ -198,12 +197,6 @@ impl Ledger {
             Proposal::Repaired { incarnation_id } => {
                 self.revise();
                 self.note_in_repairs(|repairs| repairs.handle_repaired(incarnation_id.rank));
-            }
-            Proposal::GiveUpRound { round } => self.revise().round = round + 1,
-            Proposal::Commit { round } => {
-                let roster = self.revise();
-                (roster.committed, roster.round) = (round, round + 1);
-                self.spread_duties();
             }
             Proposal::Terminated { incarnation_id } => {
                 self.notes.entry(incarnation_id.rank).or_default().is_terminated = true

@@ -1,4 +1,4 @@
-//! What [own schedules](regrow_protocol::durability) mean for a repair.
+//! What [durability among neighbours](regrow_protocol::durability) means for a repair.
 //!
 //! Checkpoints that lean on each other may be on any machines. So each loss counts against all others, whatever replica sets it
 //! touches, until every restarted rank is repaired.
@@ -10,31 +10,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 impl Ledger {
-    /// See [`Config::has_own_schedules`](crate::Config::has_own_schedules). The roster tells the daemons.
-    #[must_use]
-    pub fn on_own_schedules(mut self, has_own_schedules: bool) -> Ledger {
-        Arc::make_mut(&mut self.roster).repairs = (has_own_schedules && self.protected).then(Arc::default);
-        self
-    }
-
     /// Call within a revision.
     pub(super) fn note_in_repairs(&mut self, note: impl FnOnce(&mut Repairs)) {
-        if let Some(repairs) = &mut Arc::make_mut(&mut self.roster).repairs {
-            note(Arc::make_mut(repairs));
-        }
+        note(Arc::make_mut(&mut Arc::make_mut(&mut self.roster).repairs));
     }
 
     pub(super) fn jump(&mut self, rank: Rank, checkpoint: u64) {
         self.note_in_repairs(|repairs| repairs.handle_jump(rank, checkpoint));
-        let reason = format!("a sender that was lost too had left out what checkpoint {checkpoint} has");
+        let reason = format!("{} {checkpoint}", crate::JUMPS);
         self.restart_alone(rank, self.home(rank), reason);
     }
 
     /// The machines whose sender logs may be needed and gone, if these have failed too.
     pub(super) fn logs_gone(&self, failing: &BTreeSet<MachineId>) -> BTreeSet<MachineId> {
-        let Some(repairs) = &self.roster.repairs else { return BTreeSet::new() };
         let hosts = failing.iter().filter(|&&id| self.roster.ranks.on(id).next().is_some());
-        repairs.losses().iter().chain(hosts).copied().collect()
+        self.roster.repairs.losses().iter().chain(hosts).copied().collect()
     }
 
     /// Whether some rank might lack messages for good, if these live machines failed.
@@ -42,7 +32,8 @@ impl Ledger {
         let gone = self.logs_gone(failing);
         let racks =
             BTreeSet::from_iter(gone.iter().map(|id| self.roster.machines.get(id).map(|it| &it.rack)));
-        gone.len() >= self.k.max(self.logs_gone(&BTreeSet::new()).len() + 1)
+        self.protected
+            && gone.len() >= self.k.max(self.logs_gone(&BTreeSet::new()).len() + 1)
             && !(racks.len() == 1 && self.roster.has_enough_racks(|_| true))
     }
 }

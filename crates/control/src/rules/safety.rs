@@ -114,7 +114,7 @@ impl Ledger {
         let is_whole = |rank: &Placement| !rank.recovering && rank.sets.len() == 1;
         self.roster.ranks.distinct().all(is_whole)
             && self.holders_gone(&BTreeSet::new()) == 0
-            && self.roster.repairs.as_ref().is_none_or(|repairs| repairs.are_over())
+            && self.roster.repairs.are_over()
             && self.voters.are_complete()
             && self.shortages().next().is_none()
             && self.roster.recounts.is_empty()

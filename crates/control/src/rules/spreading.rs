@@ -25,7 +25,7 @@ struct Duties<'a> {
 }
 
 impl Ledger {
-    /// Call at a commit. A new set gives up the open round, and this one has not begun.
+    /// Takes one step. The next waits until the checkpoints have been copied for this one.
     pub(super) fn spread_duties(&mut self) {
         if !self.balancing.has_uneven_sets || !self.is_calm() || self.roster.archives.attempt.is_some() {
             return;

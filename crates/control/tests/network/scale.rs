@@ -26,10 +26,10 @@ fn a_large_job_costs_each_machine_little() {
     assert!(busiest.sent / 10 < 60);
 
     cluster.machines.iter_mut().for_each(|slot| slot.sent_bytes = 0);
-    cluster.propose(machines - 1, Proposal::Commit { round: 1 });
-    let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.committed == 1));
+    cluster.propose(machines - 1, Proposal::UserSignals { counts: [1, 0] });
+    let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.user_signals == [1, 0]));
     let bytes = cluster.machines.iter().map(|slot| slot.sent_bytes).max().unwrap();
-    println!("a commit is known to all after {spread:?}, in which the busiest sends {bytes} bytes");
+    println!("a decision is known to all after {spread:?}, in which the busiest sends {bytes} bytes");
     assert!(bytes < 10_000);
 
     let incarnation_id = IncarnationId { rank: cluster.ranks - 1, incarnation: 0 };
@@ -85,11 +85,11 @@ fn a_machine_keeps_little_for_each_of_the_others() {
     report("the start", &mut cluster);
     cluster.run(10 * SECOND);
     report("10 s idle", &mut cluster);
-    for round in 1..=10 {
-        cluster.propose(machines - 1, Proposal::Commit { round });
+    for count in 1..=10 {
+        cluster.propose(machines - 1, Proposal::UserSignals { counts: [count, 0] });
         cluster.run(SECOND);
     }
-    report("10 s with 10 commits", &mut cluster);
+    report("10 s with 10 decisions", &mut cluster);
     let rack: Vec<usize> = (0..machines).filter(|&machine| cluster.rack(machine) == "r1").collect();
     let calm = power_off_and_weigh(&mut cluster, rack);
     cluster.until_whole();

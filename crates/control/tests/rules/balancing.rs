@@ -52,7 +52,12 @@ impl Timed {
         for _ in 0..seconds {
             self.now_ms += 1000;
             let review = self.job.0.due_balance_review(self.now_ms).map(Command::ReviewBalance);
+            let spreadings = self.times_said("take over some copies");
             self.job.0.apply(self.now_ms, &review);
+            if self.times_said("take over some copies") > spreadings {
+                assert_eq!(self.can_lose(), 2);
+                self.mend();
+            }
         }
         // Any decision will do to date those that follow.
         let counts = self.job.0.roster().user_signals.map(|count| count + 1);
@@ -94,17 +99,15 @@ impl Timed {
             let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
             let set = placement.sets.last().unwrap().version;
             commands.extend(
-                [Proposal::Settled { incarnation_id, set }, Proposal::CaughtUp { incarnation_id }]
-                    .map(Command::Propose),
+                [
+                    Proposal::Settled { incarnation_id, set },
+                    Proposal::CaughtUp { incarnation_id },
+                    Proposal::Repaired { incarnation_id },
+                ]
+                .map(Command::Propose),
             );
         }
         self.job.0.apply(self.now_ms, &commands);
-        self
-    }
-
-    fn commit(&mut self) -> &mut Timed {
-        let round = self.0.roster().round;
-        self.decide(Command::Propose(Proposal::Commit { round }));
         self
     }
 
@@ -318,34 +321,24 @@ fn a_rack_of_a_thousand_machines_gets_its_ranks_back_in_one_move() {
 #[expect(clippy::disallowed_macros, reason = "the journal quotes these figures")]
 fn after_84_losses_each_machine_has_one_block_and_its_share_of_copies_and_any_rack_can_be_lost() {
     for (machines, racks) in [(512, 16), (24, 3), (12, 1)] {
-        let duties = [false, true].map(|commits| {
-            let mut job = Timed::of((0..machines).map(|id| machine(id, id % racks)));
-            for loss in 0..84 {
-                let victim = job.rank((loss * 74 % (2 * machines)) as Rank).machine;
-                let returning = job.0.roster().machines[&victim].clone();
-                job.silence([victim.0]);
-                job.mend().join(1000 + loss, Machine { name: format!("n{loss}"), ..returning });
-                job.mend().pass(15).finish_moves().pass(15);
-                for _ in (0..6).filter(|_| commits) {
-                    assert_eq!(job.commit().can_lose(), 2);
-                    job.mend();
-                }
-            }
-            assert_eq!(job.0.roster().hosts.len() as u64, machines);
-            assert!(job.homes().chunks(2).all(|pair| pair[0] == pair[1]));
-            for rank in (0..2 * machines as Rank).filter(|_| racks > 1) {
-                let set = Vec::from_iter(
-                    job.set(rank).iter().map(|&id| &job.0.roster().machines[&MachineId(id)].rack),
-                );
-                assert!(
-                    set.iter().all(|rack| set.iter().filter(|&other| other == rack).count() <= 2),
-                    "{set:?}"
-                );
-            }
-            [3, 5].map(|places| job.greatest_duty(places))
-        });
-        println!("{machines} machines: {:?}% without spreading, and {:?}% with it", duties[0], duties[1]);
-        assert!(duties[1].iter().all(|&percent| percent <= 120), "{duties:?}");
+        let mut job = Timed::of((0..machines).map(|id| machine(id, id % racks)));
+        for loss in 0..84 {
+            let victim = job.rank((loss * 74 % (2 * machines)) as Rank).machine;
+            let returning = job.0.roster().machines[&victim].clone();
+            job.silence([victim.0]);
+            job.mend().join(1000 + loss, Machine { name: format!("n{loss}"), ..returning });
+            job.mend().pass(15).finish_moves().pass(21);
+        }
+        assert_eq!(job.0.roster().hosts.len() as u64, machines);
+        assert!(job.homes().chunks(2).all(|pair| pair[0] == pair[1]));
+        for rank in (0..2 * machines as Rank).filter(|_| racks > 1) {
+            let set =
+                Vec::from_iter(job.set(rank).iter().map(|&id| &job.0.roster().machines[&MachineId(id)].rack));
+            assert!(set.iter().all(|rack| set.iter().filter(|&other| other == rack).count() <= 2), "{set:?}");
+        }
+        let duties = [3, 5].map(|places| job.greatest_duty(places));
+        println!("{machines} machines: the greatest duties are {duties:?}%");
+        assert!(duties.iter().all(|&percent| percent <= 120), "{duties:?}");
     }
 }
 

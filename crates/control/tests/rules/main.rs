@@ -8,7 +8,7 @@ mod orders;
 mod places;
 mod placing;
 mod ranks;
-mod rounds;
+mod repairs;
 mod scale;
 mod shares;
 mod stores;
@@ -122,6 +122,7 @@ impl Job {
             let set = self.rank(rank).sets.last().unwrap().version;
             self.propose(rank, |incarnation_id| Proposal::Settled { incarnation_id, set });
             self.propose(rank, |incarnation_id| Proposal::CaughtUp { incarnation_id });
+            self.propose(rank, |incarnation_id| Proposal::Repaired { incarnation_id });
         }
         self
     }

@@ -51,13 +51,16 @@ fn a_large_job_that_loses_a_rack_gives_no_survivor_more_than_one_new_partner() {
     let repairs = (0..).zip(after.ranks.iter()).flat_map(|(rank, placement)| {
         let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
         let set = placement.sets.last().unwrap().version;
-        [Proposal::Settled { incarnation_id, set }, Proposal::CaughtUp { incarnation_id }]
+        [
+            Proposal::Settled { incarnation_id, set },
+            Proposal::CaughtUp { incarnation_id },
+            Proposal::Repaired { incarnation_id },
+        ]
     });
     job.time("its repair", repairs.chain([Proposal::Swept { era: after.era }]).map(Command::Propose));
     assert_eq!(job.can_lose(), 2);
 
-    let commit = Command::Propose(Proposal::Commit { round: after.round });
-    job.time("evening out", [Command::ReviewBalance(1), commit]);
+    job.time("evening out", [Command::ReviewBalance(1)]);
     let join = |number| Command::Join { id: id(number), machine: machine(number, racks + 1), born: 1 };
     job.time("a new rack", (machines + rack..machines + 2 * rack).map(join));
     let exits = (0..).zip(after.ranks.iter()).map(|(rank, placement)| Proposal::Exited {

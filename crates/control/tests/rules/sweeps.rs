@@ -60,7 +60,7 @@ fn a_loss_is_repaired_only_by_a_sweep_of_the_current_era() {
 #[test]
 fn machines_that_share_no_replica_set_all_count_against_what_the_job_can_lose() {
     let mut job = Job::carrying();
-    assert_eq!([&Job::on(10), &job].map(|job| job.0.can_lose(&ids([2, 7]))), [1, 0]);
+    assert_eq!([&Job::on(10), &job].map(|job| job.0.can_lose(&ids([2, 7]))), [0, 0]);
     job.silence([2]).repair();
     assert_eq!([ids([2]), ids([7])].map(|suspects| job.0.can_lose(&suspects)), [1, 0]);
 }
@@ -78,14 +78,15 @@ fn a_drained_machine_stays_until_a_sweep_has_followed_the_move_of_its_ranks() {
 fn a_rehearsal_may_take_k_machines_only_from_one_rack() {
     let job =
         |carries| Job::of(Ledger::new(3, true).carrying(carries), (0..15).map(|id| machine(id, id / 3)));
-    assert_eq!(job(false).kill([0, 4, 8], false), None);
-    assert!(job(true).kill([0, 4, 8], false).is_some());
-    assert_eq!(job(true).kill([0, 1, 2], false), None);
+    for carries in [false, true] {
+        assert!(job(carries).kill([0, 4, 8], false).is_some());
+        assert_eq!(job(carries).kill([0, 1, 2], false), None);
+    }
 }
 
 #[test]
 fn k_silent_machines_that_may_be_a_receipts_only_holders_are_waited_for_and_then_given_up() {
-    assert_eq!(Job::on(10).silence([3, 4, 5]).lost(), [3, 4, 5]);
+    assert_eq!(Job::on(10).silence([3]).repair().silence([4, 5]).lost(), [3, 4, 5]);
     let mut job = Job::carrying();
     assert_eq!(job.silence([3, 4, 5]).lost(), []);
     assert_eq!(job.silence([3]).repair().silence([4, 5]).lost(), [3]);

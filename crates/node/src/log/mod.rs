@@ -4,6 +4,7 @@
 //! which stops the sender.
 
 mod budget;
+mod kept;
 mod page;
 mod reading;
 mod scrub;
@@ -14,6 +15,7 @@ mod tests;
 mod watermark;
 
 pub use budget::Budget;
+pub use kept::KeptLog;
 pub use page::{Block, Extents, LargeFile, Lent, Page, Part, Place};
 pub use spill::Spiller;
 

@@ -62,9 +62,12 @@ pub struct Durability {
     /// The depth that others may have been told. From then on none may join, since that speaks for all members.
     told: Option<Depth>,
     is_certified: bool,
-    /// Members that were restarted after that. Until they are repaired they may jump to their part of this batch.
+    /// Members that were restarted after that. Until they are repaired they may jump to their part of this batch, so what
+    /// that leans on still counts.
     restarted: BTreeSet<Rank>,
     rack_size: u32,
+    /// The depth that certifies it.
+    needed: Depth,
 }
 
 impl Depth {
@@ -91,7 +94,7 @@ impl Durability {
     }
 
     pub fn has(&self, rank: Rank) -> bool {
-        self.members.contains_key(&rank)
+        self.members.contains_key(&rank) && !self.restarted.contains(&rank)
     }
 
     /// A capture joins the batch, with what it has taken of each sender's stream.
@@ -108,32 +111,32 @@ impl Durability {
 
     /// A member's checkpoint is durable, or has turned out to lean on nobody before any of it was stored.
     pub fn handle_done(&mut self, rank: Rank) {
-        self.members.remove(&rank);
-        self.end_if_over();
-    }
-
-    /// A rank of this machine has been replaced.
-    pub fn handle_restart(&mut self, rank: Rank) {
-        if self.members.remove(&rank).is_some() && !self.is_open() {
-            self.restarted.insert(rank);
-        }
-        self.end_if_over();
-    }
-
-    pub fn handle_repairs(&mut self, is_unrepaired: impl Fn(Rank) -> bool) {
-        // A batch that is not certified may lack what they lean on, so it stays void while it has members.
-        if self.members.is_empty() {
-            self.restarted.retain(|&rank| is_unrepaired(rank));
+        if self.has(rank) {
+            self.members.remove(&rank);
             self.end_if_over();
         }
     }
 
-    /// The receiver's durable checkpoint has the stream up to `taken`.
-    pub fn handle_covered(&mut self, Stream { sender, receiver, taken }: Stream) {
-        if let Some(member) = self.members.get_mut(&sender) {
-            let covered = member.covered.entry(receiver).or_default();
-            *covered = taken.max(*covered);
+    /// A rank of this machine has been replaced.
+    pub fn handle_restart(&mut self, rank: Rank) {
+        if self.is_open() {
+            self.handle_done(rank);
+        } else if self.members.contains_key(&rank) {
+            self.restarted.insert(rank);
         }
+    }
+
+    pub fn handle_repairs(&mut self, is_unrepaired: impl Fn(Rank) -> bool) {
+        if self.awaits_repair() && self.members.keys().all(|&rank| !self.has(rank) && !is_unrepaired(rank)) {
+            *self = Durability::default();
+        }
+    }
+
+    /// The receiver's durable checkpoint has the stream up to `taken`. Says whether that is news to a member.
+    pub fn handle_covered(&mut self, Stream { sender, receiver, taken }: Stream) -> bool {
+        let Some(member) = self.members.get_mut(&sender) else { return false };
+        let covered = member.covered.entry(receiver).or_default();
+        std::mem::replace(covered, taken.max(*covered)) < taken
     }
 
     pub fn handle_notice(&mut self, notice: &Notice, is_from_own_rack: bool) {
@@ -157,15 +160,15 @@ impl Durability {
     /// Says whether there is a new [`notice`](Self::notice) to send. Call before `poll_certificate`.
     pub fn poll_depth(&mut self, reach: Reach) -> bool {
         let is_stored = !self.members.is_empty() && self.members.values().all(|it| it.floors.is_some());
-        if !is_stored || self.is_certified || self.awaits_repair() {
+        if !is_stored || self.is_certified {
             return false;
         }
         self.rack_size = self.rack_size.max(reach.rack_size);
         // The last hop is to a rank that has merely crashed, which costs the job none of its tolerance.
-        let needed = Depth { any: reach.replicas.saturating_sub(1).max(1), in_rack: self.rack_size };
+        self.needed = Depth { any: reach.replicas.saturating_sub(1).max(1), in_rack: self.rack_size };
         let leanings = self.members.keys().flat_map(|&rank| self.leanings(rank));
-        let depth = leanings.fold(needed, |least, (_, depth)| least.each(depth, u32::min));
-        self.is_certified = depth.reaches(needed);
+        let depth = leanings.fold(self.needed, |least, (_, depth)| least.each(depth, u32::min));
+        self.is_certified = depth.reaches(self.needed);
         let before = self.told.replace(depth.each(self.told.unwrap_or_default(), u32::max));
         before != self.told
     }
@@ -182,15 +185,11 @@ impl Durability {
         (self.is_certified && self.has(rank)).then_some(Certificate(()))
     }
 
-    /// Whether the members will never be certified, and have to store their whole tails.
-    pub fn is_void(&self) -> bool {
-        self.awaits_repair() && !self.is_certified
-    }
-
-    /// The receivers that a member leans on, and that are not known to be stored. Storing its tails for these alone frees it,
-    /// and all behind it, from a slow machine.
-    pub fn unstored_receivers(&self, rank: Rank) -> impl Iterator<Item = Rank> {
-        self.leanings(rank).filter(|&(_, depth)| depth.any == 0).map(|(receiver, _)| receiver)
+    /// The receivers for whose sake a member is not certified, and whether each is known to be stored. Storing its tails for
+    /// those that are not frees it, and all behind it, from a slow machine.
+    pub fn awaited_receivers(&self, rank: Rank) -> impl Iterator<Item = (Rank, bool)> {
+        let awaited = self.leanings(rank).filter(|&(_, depth)| depth.any == 0 || !depth.reaches(self.needed));
+        awaited.map(|(receiver, depth)| (receiver, depth.any > 0))
     }
 
     /// Each receiver that a member leans on, with the depth that it allows.
@@ -210,7 +209,7 @@ impl Durability {
     }
 
     fn end_if_over(&mut self) {
-        if self.members.is_empty() && self.restarted.is_empty() {
+        if self.members.is_empty() {
             *self = Durability::default();
         }
     }

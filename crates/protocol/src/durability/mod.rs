@@ -1,4 +1,4 @@
-//! Durability among neighbours: how ranks checkpoint on their own schedules, with short tails and no rounds.
+//! Durability among neighbours: how ranks checkpoint on their own schedules, with short tails and nothing central.
 //!
 //! A checkpoint *leans* on a receiver if its tail leaves out bytes that the receiver has captured, and that the
 //! receiver's durable checkpoint lacks. If both ranks are lost, the receiver must start from that capture, which may lean on
@@ -24,7 +24,7 @@
 //! machines on that path are at most k-1, or one rack. By rules 1 and 2 its certificate saw the rank's checkpoint stored,
 //! and rule 3 has kept that. With more losses there may be nothing to jump to, and the job halts.
 //!
-//! When to capture is only a hint ([`Schedule`]). journal/own-schedules.md has the reasons.
+//! When to capture is only a hint ([`Call`]). journal/own-schedules.md has the reasons.
 
 mod batch;
 mod heir;
@@ -34,12 +34,13 @@ mod schedule;
 pub use batch::{Certificate, Depth, Durability, Notice, Reach, Stream};
 pub use heir::{Heir, Pledge, Remedy, is_kept, may_start_from};
 pub use repairs::Repairs;
-pub use schedule::Schedule;
+pub use schedule::{Call, Calls, Hint};
 
 use crate::message::Writer;
-use crate::{Mark, Rank};
+use crate::{IncarnationId, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// A position in the stream to or from each of some ranks.
 pub type Positions = BTreeMap<Rank, u64>;
@@ -47,18 +48,13 @@ pub type Positions = BTreeMap<Rank, u64>;
 /// Each states facts that stay true, so any may be lost, repeated or overtaken.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    /// From a sender that has captured: what may its tail leave out? The receiver may take that as a hint to capture too.
-    Ask {
-        by: Rank,
-        of: Rank,
+    /// For these ranks, from their neighbours.
+    Hint {
+        hint: Hint,
+        ranks: Vec<Rank>,
     },
-    /// From a receiver: what its latest capture has taken, and the archive that this is for, if any. It frees nothing.
-    Announce {
-        by: Rank,
-        of: Rank,
-        cut: Option<u64>,
-        mark: Mark,
-    },
+    Ask(Ask),
+    Announce(Announcement),
     Notice(Notice),
     /// To a replica, which tells it to any successor of the writer.
     Pledge {
@@ -70,4 +66,27 @@ pub enum Message {
         number: u64,
         is_certified: bool,
     },
+}
+
+/// From a sender that has captured: what may its tail leave out?
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ask {
+    pub by: Rank,
+    pub of: Rank,
+    /// The call that it captured for, which may not have reached the receiver, and the archive, if any.
+    pub call: Call,
+    pub cut: Option<u64>,
+    /// The part of the tail that the receiver has had.
+    pub wanted: Range<u64>,
+    /// The sender would rather have its receivers capture than store its tails.
+    pub is_heavy: bool,
+}
+
+/// From a receiver: what its latest capture has taken, and the archive that this is for, if any. It frees nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Announcement {
+    pub by: IncarnationId,
+    pub of: Rank,
+    pub cut: Option<u64>,
+    pub mark: Mark,
 }

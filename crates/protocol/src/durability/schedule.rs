@@ -1,64 +1,102 @@
 //! When a rank captures. Nothing here bears on safety.
 //!
-//! Ranks that talk should pause together, and then their tails are short too. So a rank captures at multiples of its interval on
-//! the calendar's clock, and takes that interval from a ladder of halvings, whose beats coincide. It also follows a sender that
-//! has just captured, if that keeps much for it. It never hears of a rank that it does not talk to, on any machine.
+//! Ranks that talk should pause together, and then their tails are short too. So a rank that needs a checkpoint first *calls*
+//! the ranks that it has talked to since its last. Each of those that finds it worth while *joins*, and passes the call on before
+//! it captures. A call thus takes one message's time for each hop, needs no common clock or interval, and never reaches a stranger.
+//!
+//! A rank that is still storing its last checkpoint would join late, and pause all that it is coupled to a second time. So it asks
+//! for a *delay*, which spreads in the same way among those that captured with it. Only a full log overrides that.
 
 use crate::Time;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A rank follows any sender in this last fraction of its interval.
+/// A rank that receives little joins at most this many calls in one interval.
+const MOST_CALLS_JOINED: u32 = 4;
+/// It joins one that is for a log only in this last fraction of its interval.
 const NEARLY_DUE: u32 = 8;
-const MOST_HALVINGS: u32 = 6;
-/// After so many captures that no log has asked for, it tries twice the interval.
-const CALM_CAPTURES: u32 = 8;
+/// A delay is for this fraction of the time that the deposit has taken, so a slow one needs few.
+const DELAY: u32 = 4;
+const SHORTEST_DELAY: Duration = Duration::from_millis(250);
 
-/// All times are by the calendar, on which machines should agree within some milliseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Schedule {
-    /// Of its latest capture, or else its start.
-    last: Time,
-    halvings: u32,
-    calm_captures: u32,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Hint {
+    Call(Call),
+    /// Those that have joined the call with this number should make no other for so long.
+    Delay {
+        number: u64,
+        lasts: Duration,
+    },
 }
 
-impl Schedule {
-    pub fn new(now: Time) -> Schedule {
-        Schedule { last: now, ..Schedule::default() }
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Call {
+    /// One more than any that its caller had heard of. So neighbours that call at once make one call.
+    pub number: u64,
+    /// No checkpoint of the caller was due, but a log is filling.
+    pub is_for_a_log: bool,
+}
+
+impl Call {
+    /// Whether a rank that receives little should join, this long after its last capture.
+    pub fn is_timely(self, rested: Duration, interval: Duration) -> bool {
+        rested
+            >= if self.is_for_a_log { interval - interval / NEARLY_DUE } else { interval / MOST_CALLS_JOINED }
+    }
+}
+
+/// The calls that one rank knows of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Calls {
+    heard: u64,
+    joined: Call,
+    delayed_until: Time,
+    to_pass_on: Option<Hint>,
+}
+
+impl Calls {
+    /// Says whether the rank has yet to join it, or any as late.
+    pub fn hear(&mut self, call: Call) -> bool {
+        self.heard = self.heard.max(call.number);
+        call.number > self.joined.number
     }
 
-    /// `longest` is the interval that the job was given.
-    pub fn is_due(&self, longest: Duration, now: Time) -> bool {
-        now >= self.due(longest)
+    pub fn join(&mut self, call: Call) {
+        (self.joined, self.to_pass_on) = (call, Some(Hint::Call(call)));
     }
 
-    /// Whether to capture for a sender that has. `is_busy` says that senders keep much for this rank.
-    pub fn follows_sender(&self, longest: Duration, is_busy: bool, now: Time) -> bool {
-        let nearly = self.interval(longest) / NEARLY_DUE;
-        now.saturating_add(nearly) >= self.due(longest) || is_busy
+    /// Makes a call of its own.
+    pub fn call(&mut self, is_for_a_log: bool) {
+        self.heard += 1;
+        self.join(Call { number: self.heard, is_for_a_log });
     }
 
-    /// The rank has been asked to capture. If that was `for_a_log` that is filling, the next beat is to come before it fills again.
-    pub fn handle_capture(&mut self, longest: Duration, for_a_log: bool, now: Time) {
-        let lasted = now.saturating_sub(std::mem::replace(&mut self.last, now));
-        self.calm_captures = if for_a_log { 0 } else { (self.calm_captures + 1) % CALM_CAPTURES };
-        if for_a_log {
-            self.halvings += u32::from(self.halvings < MOST_HALVINGS && lasted < self.interval(longest));
-        } else if self.calm_captures == 0 {
-            self.halvings = self.halvings.saturating_sub(1);
+    pub fn joined(&self) -> Call {
+        self.joined
+    }
+
+    /// Its own deposit has taken this long so far.
+    pub fn note_deposit(&mut self, taken: Duration, now: Time) {
+        if taken >= SHORTEST_DELAY * DELAY {
+            self.hear_delay(self.joined.number, taken / DELAY, now);
         }
     }
 
-    fn interval(&self, longest: Duration) -> Duration {
-        longest / (1 << self.halvings)
+    /// One that adds little is ignored, so those of many slow machines spread as one.
+    pub fn hear_delay(&mut self, number: u64, lasts: Duration, now: Time) {
+        if number == self.joined.number && now.saturating_add(lasts / 2) > self.delayed_until {
+            self.delayed_until = now.saturating_add(lasts);
+            self.to_pass_on.get_or_insert(Hint::Delay { number, lasts });
+        }
     }
 
-    /// The first beat that is at least half an interval after the last capture.
-    fn due(&self, longest: Duration) -> Time {
-        let interval = self.interval(longest);
-        let earliest = self.last.saturating_add(interval / 2);
-        let past_beat = Duration::from_nanos_u128(earliest.as_nanos() % interval.as_nanos().max(1));
-        (earliest - past_beat).saturating_add(interval)
+    pub fn is_delayed(&self, now: Time) -> bool {
+        now < self.delayed_until
+    }
+
+    /// Gives each call that it joins and each delay that it heeds once, for its neighbours.
+    pub fn poll_hint(&mut self) -> Option<Hint> {
+        self.to_pass_on.take()
     }
 }
 
@@ -66,34 +104,33 @@ impl Schedule {
 mod tests {
     use super::*;
 
-    const EVERY: Duration = Duration::from_secs(80);
-
-    fn next_capture(schedule: &Schedule) -> u64 {
-        (0..).find(|&second| schedule.is_due(EVERY, Time::from_secs(second))).expect("one is due")
+    #[test]
+    fn neighbours_that_call_at_once_do_not_call_each_other_again() {
+        let [mut one, mut other] = [Calls::default(); 2];
+        one.call(false);
+        other.call(true);
+        assert!(!one.hear(other.joined()) && !other.hear(one.joined()));
     }
 
     #[test]
-    fn ranks_that_began_apart_fall_due_on_the_same_beat() {
-        let dues = [805, 822, 839].map(|start| next_capture(&Schedule::new(Time::from_secs(start))));
-        assert_eq!(dues, [880; 3]);
+    fn a_rank_that_has_stayed_out_of_calls_is_heard_when_it_makes_one() {
+        let [mut busy, mut quiet] = [Calls::default(); 2];
+        for _ in 0..3 {
+            busy.call(true);
+            assert!(quiet.hear(busy.joined()));
+        }
+        quiet.call(false);
+        assert!(busy.hear(quiet.joined()));
     }
 
     #[test]
-    fn a_filling_log_halves_the_interval_until_captures_have_long_been_calm() {
-        let mut schedule = Schedule::new(Time::ZERO);
-        schedule.handle_capture(EVERY, true, Time::from_secs(50));
-        let beats = [(); 10].map(|()| {
-            let beat = next_capture(&schedule);
-            schedule.handle_capture(EVERY, false, Time::from_secs(beat));
-            beat
-        });
-        assert_eq!(beats, [80, 120, 160, 200, 240, 280, 320, 360, 480, 560]);
-    }
-
-    #[test]
-    fn a_quiet_rank_follows_a_sender_only_when_nearly_due() {
-        let follows =
-            |is_busy, now| Schedule::new(Time::ZERO).follows_sender(EVERY, is_busy, Time::from_secs(now));
-        assert_eq!([follows(false, 69), follows(false, 70), follows(true, 5)], [false, true, true]);
+    fn a_quiet_rank_joins_a_call_for_a_log_only_when_nearly_due() {
+        let joins = |is_for_a_log, rested| {
+            Call { number: 1, is_for_a_log }.is_timely(Duration::from_secs(rested), Duration::from_secs(80))
+        };
+        assert_eq!(
+            [joins(true, 69), joins(true, 70), joins(false, 19), joins(false, 20)],
+            [false, true, false, true]
+        );
     }
 }

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The consensus group counts the reports, so an archive costs a machine three proposals in a job of any
-//! size. The root of the tree of rounds also decides when one is due, and clears up afterwards.
+//! size. The first of the hosts also decides when one is due, and clears up afterwards.
 
 use super::hosted_rank::NO_ROOM;
 use super::{Context, RankSlot, World};
@@ -61,8 +61,7 @@ pub struct Archiving {
 }
 
 impl Archiving {
-    /// Says whether ranks must now capture for a cut.
-    pub fn handle_roster(&mut self, cx: &mut Context<impl World>) -> bool {
+    pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
         let (archives, every) = (&cx.roster.archives, cx.config.archive_every.unwrap_or_default());
         if self.began.is_none() {
             let first = if archives.cut == 0 { every.min(FIRST_WITHIN) } else { every };
@@ -82,11 +81,9 @@ impl Archiving {
             }
             (self.began, self.has_given_up) = (Some(cx.now), false);
         }
-        let is_new_phase = old.map(|it| (it.number, it.phase)) != new.map(|it| (it.number, it.phase));
-        if is_new_phase {
+        if old.map(|it| (it.number, it.phase)) != new.map(|it| (it.number, it.phase)) {
             (self.since, self.has_reported) = (cx.now, false);
         }
-        is_new_phase && new.is_some_and(|attempt| attempt.phase == Phase::Cutting)
     }
 
     /// Asks for the next archive, if that is due.

@@ -1,10 +1,10 @@
-//! A machine's part in a job with [own schedules](crate::durability): it keeps the batch, and carries its notices.
+//! A machine's part in [durability](crate::durability): it keeps the batch, and carries its notices and its ranks' calls.
 
 use super::{Context, Peer, RankSlot, Slots, World, hosted_ranks_mut};
-use crate::durability::{Durability, Message, Notice, Reach, Stream};
+use crate::durability::{Durability, Hint, Message, Notice, Reach, Stream};
 use crate::message::{self, Ack};
-use crate::{Destination, MachineId, Rank, Round, Time};
-use std::collections::BTreeMap;
+use crate::{Destination, MachineId, Rank, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const REMINDER: Duration = Duration::from_millis(250);
@@ -12,10 +12,8 @@ const REMINDER: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Batches {
     batch: Durability,
-    /// How far the calendar is ahead of this machine's clock.
-    pub calendar: Duration,
-    /// With the roster's count of restarts when it was worked out. No machine gets a batch without one.
-    rack_size: Option<(Round, u32)>,
+    /// With the roster's layout when it was worked out. No machine gets a batch without one.
+    rack_size: Option<(u64, u32)>,
     told: Time,
 }
 
@@ -33,17 +31,26 @@ impl Batches {
                 let is_in_rack = rack_of(from, cx).is_none_or(|rack| Some(rack) == rack_of(cx.config.me, cx));
                 return self.batch.handle_notice(notice, is_in_rack);
             }
-            Message::Ask { of, .. } | Message::Announce { of, .. } => of,
+            Message::Hint { hint, ref ranks } => {
+                for rank in ranks {
+                    if let Some((_, RankSlot::Hosted(hosted_rank))) = slots.get_mut(rank) {
+                        hosted_rank.handle_hint(hint, cx);
+                    }
+                }
+                return;
+            }
+            Message::Ask(ref ask) => ask.of,
+            Message::Announce(ref announcement) => announcement.of,
             Message::Pledge { writer, .. } | Message::Pledged { writer, .. } => writer.incarnation_id.rank,
         };
         let Some((_, RankSlot::Hosted(hosted_rank))) = slots.get_mut(&rank) else { return };
         match *message {
-            Message::Ask { by, .. } => hosted_rank.handle_ask(by, &self.batch, cx.now + self.calendar, cx),
-            Message::Announce { by, cut, mark, .. } => hosted_rank.handle_announcement(by, cut, mark),
+            Message::Ask(ref ask) => hosted_rank.handle_ask(ask, cx),
+            Message::Announce(ref announcement) => hosted_rank.handle_announcement(announcement),
             Message::Pledged { writer, number, is_certified } => {
                 hosted_rank.handle_pledged(from, writer, number, is_certified)
             }
-            Message::Notice(_) | Message::Pledge { .. } => {}
+            Message::Hint { .. } | Message::Notice(_) | Message::Pledge { .. } => {}
         }
     }
 
@@ -65,12 +72,12 @@ impl Batches {
 
     pub fn advance(&mut self, slots: &mut Slots, cx: &mut Context<impl World>) {
         self.batch.handle_repairs(|rank: Rank| cx.roster.is_unrepaired(rank));
-        let calendar = cx.now + self.calendar;
-        hosted_ranks_mut(slots).for_each(|it| it.advance_own_checkpoint(&mut self.batch, calendar, cx));
+        self.advance_ranks(slots, cx);
+        pass_on_hints(slots, cx);
         let reach = Reach { replicas: cx.config.replicas as u32, rack_size: self.rack_size(cx) };
         let is_news = self.batch.poll_depth(reach);
         if is_news {
-            hosted_ranks_mut(slots).for_each(|it| it.advance_own_checkpoint(&mut self.batch, calendar, cx));
+            self.advance_ranks(slots, cx);
         }
         if is_news || !self.batch.is_open() && cx.now >= self.told + REMINDER {
             self.told = cx.now;
@@ -78,22 +85,41 @@ impl Batches {
         }
     }
 
+    fn advance_ranks(&mut self, slots: &mut Slots, cx: &mut Context<impl World>) {
+        let is_urgent = hosted_ranks_mut(slots).any(|it| it.is_urgent());
+        let may_pledge =
+            !hosted_ranks_mut(slots).any(|it| it.is_storing_for_batch() || !is_urgent && it.is_joining(cx));
+        hosted_ranks_mut(slots).for_each(|it| it.advance_checkpoint(&mut self.batch, may_pledge, cx));
+    }
+
     fn rack_size(&mut self, cx: &Context<impl World>) -> u32 {
         let count = || {
-            let (own, losses) =
-                (rack_of(cx.config.me, cx), cx.roster.repairs.iter().flat_map(|it| it.losses()));
+            let (own, losses) = (rack_of(cx.config.me, cx), cx.roster.repairs.losses().iter());
             let live = cx.roster.machines.iter().filter(|(_, machine)| !machine.lost).map(|(id, _)| id);
             let machines = Vec::from_iter(live.chain(losses.filter(|&&id| cx.roster.is_lost(id))));
             let in_rack = machines.iter().filter(|&&&id| rack_of(id, cx) == own).count() as u32;
             if cx.roster.has_enough_racks(|_| true) { in_rack } else { 0 }
         };
-        let known = self.rack_size.filter(|&(round, _)| round == cx.roster.round);
-        self.rack_size.insert(known.unwrap_or_else(|| (cx.roster.round, count()))).1
+        let known = self.rack_size.filter(|&(layout, _)| layout == cx.roster.layout);
+        self.rack_size.insert(known.unwrap_or_else(|| (cx.roster.layout, count()))).1
     }
 }
 
 fn rack_of<'a>(machine: MachineId, cx: &Context<'a, impl World>) -> Option<&'a String> {
     cx.roster.machines.get(&machine).map(|machine| &machine.rack)
+}
+
+fn pass_on_hints(slots: &mut Slots, cx: &mut Context<impl World>) {
+    let mut hinted = BTreeMap::<(MachineId, Hint), BTreeSet<Rank>>::new();
+    for (hint, ranks) in hosted_ranks_mut(slots).filter_map(|it| it.poll_hint()) {
+        for (rank, placement) in ranks.filter_map(|rank| Some((rank, cx.roster.placement(rank)?))) {
+            hinted.entry((placement.machine, hint)).or_default().insert(rank);
+        }
+    }
+    for ((machine, hint), ranks) in hinted {
+        let hint = Message::Hint { hint, ranks: ranks.into_iter().collect() };
+        cx.world.send(Peer::Machine(machine), &message::Message::Durability(hint), &[]);
+    }
 }
 
 fn tell_senders(notice: &Notice, cx: &mut Context<impl World>) {

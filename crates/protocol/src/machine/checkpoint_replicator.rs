@@ -11,7 +11,7 @@ mod stored;
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, Writer};
 use crate::roster::{Proposal, ReplicaSet, Shortage};
-use crate::{Basis, CheckpointId, CopyId, Holder, IncarnationId, MachineId, Mark, Rank, Round, Time};
+use crate::{Basis, CheckpointId, CopyId, Holder, IncarnationId, MachineId, Mark, Rank, Time};
 use pledging::Pledging;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,8 +28,8 @@ const DISGRACE: Duration = Duration::from_secs(60);
 /// The same for one that has lost a copy. It doubles with each that it loses.
 const DISGRACE_AFTER_LOSS: Duration = Duration::from_secs(600);
 
-/// Proof that a checkpoint is written and synced so that it outlasts any k-1 machines, and if it is provisional, that its round is
-/// committed or its [certificate](crate::durability::Certificate) saved. Only [`CheckpointReplicator`] can make one.
+/// Proof that a checkpoint is written and synced so that it outlasts any k-1 machines, and if it is provisional, that its
+/// [certificate](crate::durability::Certificate) is saved. Only [`CheckpointReplicator`] can make one.
 pub struct DurableCheckpoint(Arc<Manifest>);
 
 impl DurableCheckpoint {
@@ -49,8 +49,6 @@ pub struct CheckpointReplicator {
     latest: Option<Stored>,
     /// The durable checkpoint, while the latest is not.
     previous: Option<Stored>,
-    /// Set from a `discard` until a checkpoint is durable. Vaults may hold provisional ones of its number, up to this.
-    discarded: Option<CheckpointId>,
     /// The latest report to the consensus group, and its number.
     reported: (u64, Shortage),
     /// The latest recount that each member has answered, if it has had any.
@@ -58,8 +56,6 @@ pub struct CheckpointReplicator {
     durable: Option<CheckpointId>,
     /// How many of its predecessors' checkpoints became durable.
     inherited: u64,
-    /// The number of the latest checkpoint that has had all its redundancy, with either basis.
-    stored: u64,
     inquired: Option<Time>,
     /// When each member was sent the first inquiry that it has not answered.
     unanswered: BTreeMap<MachineId, Time>,
@@ -75,8 +71,6 @@ pub struct CheckpointReplicator {
     losses: BTreeMap<MachineId, u32>,
     /// When a deposit first failed, and why the last did, since a checkpoint last became durable.
     trouble: Option<(Time, String)>,
-    /// Since when a discarded checkpoint has had no successor to deposit. That time does not count as trouble.
-    idle_since: Option<Time>,
     /// Of the latest checkpoint that has leaned on its receivers.
     pledging: Option<Box<Pledging>>,
 }
@@ -88,12 +82,10 @@ impl CheckpointReplicator {
             members: Arc::new([]),
             latest: None,
             previous: None,
-            discarded: None,
             reported: Default::default(),
             recounts: BTreeMap::new(),
             durable: None,
             inherited,
-            stored: 0,
             inquired: None,
             unanswered: BTreeMap::new(),
             turn: 0,
@@ -102,7 +94,6 @@ impl CheckpointReplicator {
             disgraced: BTreeMap::new(),
             losses: BTreeMap::new(),
             trouble: None,
-            idle_since: None,
             pledging: None,
         }
     }
@@ -132,32 +123,18 @@ impl CheckpointReplicator {
         Some((latest.id, latest.sources(cx.config.me, |machine| cx.roster.is_lost(machine))?))
     }
 
-    pub fn has_stored(&self, number: u64) -> bool {
-        self.stored >= number
+    /// Whether its checkpoint lacks nothing but a certificate.
+    pub fn is_stored(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| latest.stage == Stage::Uncertified)
     }
 
-    /// Since when its checkpoint has lacked nothing but the commit.
-    pub fn uncommitted_since(&self) -> Option<Time> {
-        if let Stage::Uncommitted { since } = self.latest.as_ref()?.stage { Some(since) } else { None }
-    }
-
-    /// Whether vaults may hold a provisional checkpoint that no durable one has superseded yet.
-    pub fn is_falling_back(&self) -> bool {
-        self.has_discarded()
-            || self.is_busy() && self.latest.as_ref().is_some_and(|latest| latest.has_fallen_back)
-    }
-
-    pub fn has_discarded(&self) -> bool {
-        self.discarded.is_some()
+    pub fn depositing_since(&self) -> Option<Time> {
+        if let Stage::Depositing { since } = self.latest.as_ref()?.stage { Some(since) } else { None }
     }
 
     /// How long the latest deposit took.
     pub fn took(&self) -> Duration {
         self.took.unwrap_or_default()
-    }
-
-    pub fn has_silent_member(&self, now: Time) -> bool {
-        self.members.iter().any(|member| self.is_silent(member, now))
     }
 
     fn is_silent(&self, member: &MachineId, now: Time) -> bool {
@@ -184,7 +161,6 @@ impl CheckpointReplicator {
 
     /// Why checkpoints have been failing for longer than `patience`, if they have.
     pub fn hopeless(&self, now: Time, patience: Duration) -> Option<&str> {
-        let now = self.idle_since.unwrap_or(now);
         self.trouble.as_ref().filter(|(since, _)| now >= *since + patience).map(|(_, reason)| reason.as_str())
     }
 
@@ -205,25 +181,17 @@ impl CheckpointReplicator {
         self.previous = self.latest.replace(Stored::held(id, manifest, &self.members));
     }
 
-    /// Makes the checkpoint that is held a provisional one, with the tails of `short`.
-    pub fn shorten(&mut self, round: Round, short: Manifest, cx: &mut Context<impl World>) {
-        let latest = self.latest.as_mut().filter(|latest| latest.stage == Stage::Held).expect("one is held");
-        latest.id.basis = Basis::Provisional(round);
-        latest.whole = Some(std::mem::replace(&mut latest.manifest, Arc::new(short)));
-        cx.world.repin(latest.id, &latest.manifest);
-    }
-
-    /// Stores a provisional checkpoint again with its whole tails. Its round may still be committed,
-    /// so the provisional copies stay where they are until this is durable.
-    pub fn fall_back(&mut self, cx: &mut Context<impl World>) {
-        if let Some(whole) = self.latest.as_mut().and_then(|latest| latest.whole.take()) {
-            self.store_again(Basis::SelfContained, whole, cx);
+    /// Stores a provisional checkpoint again, with all the tails that anybody may need. A sender may be certified on the strength
+    /// of the provisional copies, so they stay where they are until this is durable.
+    pub fn fall_back(&mut self, needed: Manifest, cx: &mut Context<impl World>) {
+        if self.latest.as_mut().and_then(|latest| latest.whole.take()).is_some() {
+            self.store_again(Basis::SelfContained, needed.into(), cx);
         }
     }
 
     fn store_again(&mut self, basis: Basis, manifest: Arc<Manifest>, cx: &mut Context<impl World>) {
         let Some(latest) = &mut self.latest else { return };
-        (latest.id.basis, latest.manifest, latest.has_fallen_back) = (basis, manifest, true);
+        (latest.id.basis, latest.manifest) = (basis, manifest);
         latest.form = Form::Undecided;
         latest.holders.clear();
         latest.attempts.clear();
@@ -235,30 +203,7 @@ impl CheckpointReplicator {
         }
     }
 
-    /// Lets go of a checkpoint that is held, or is provisional in a round that was given up. The next gets its number.
-    pub fn discard(&mut self, cx: &mut Context<impl World>) {
-        let Stored { id, stage, .. } =
-            std::mem::replace(&mut self.latest, self.previous.take()).expect("a checkpoint is pinned");
-        assert!(stage == Stage::Held || id.basis != Basis::SelfContained, "recovery may choose {id:?}");
-        let deposited = if stage == Stage::Held { Basis::Provisional(0) } else { id.basis };
-        self.discarded = self.discarded.max(Some(CheckpointId { basis: deposited, ..id }));
-        self.stored = self.stored.min(id.number - 1);
-        self.idle_since.get_or_insert(cx.now);
-        cx.world.discard(id.rank);
-        self.inquire(cx);
-    }
-
-    /// The round has ended. A checkpoint that waited for its commit is now durable.
-    pub fn end_round(&mut self, cx: &mut Context<impl World>) -> Option<DurableCheckpoint> {
-        let latest = self.latest.as_ref()?;
-        let is_committed = latest.id.basis == Basis::Provisional(cx.roster.committed);
-        (is_committed && self.uncommitted_since().is_some()).then(|| self.conclude(cx))
-    }
-
     pub fn release(&mut self, cx: &mut Context<impl World>) {
-        if let (Some(idle_since), Some((since, _))) = (self.idle_since.take(), &mut self.trouble) {
-            *since += cx.now - idle_since;
-        }
         self.latest.as_mut().expect("a checkpoint is held").stage = Stage::Depositing { since: cx.now };
         self.inquired = None;
         self.tick(cx);
@@ -316,9 +261,9 @@ impl CheckpointReplicator {
             let until = self.disgraced.entry(slow).or_default();
             *until = (cx.now + DISGRACE).max(*until);
         }
-        latest.stage = Stage::Uncommitted { since: cx.now };
+        latest.stage = Stage::Uncertified;
         let took = cx.now - asked.unwrap_or(since);
-        (self.stored, self.took, self.trouble) = (latest.id.number, Some(took), None);
+        (self.took, self.trouble) = (Some(took), None);
         (latest.id.basis == Basis::SelfContained).then(|| self.conclude(cx))
     }
 
@@ -396,7 +341,7 @@ impl CheckpointReplicator {
         // Copies that were being replaced are abandoned with the pin.
         latest.attempts.clear();
         (latest.stage, latest.whole) = (Stage::Durable, None);
-        (self.durable, self.previous, self.trouble, self.discarded) = (Some(latest.id), None, None, None);
+        (self.durable, self.previous, self.trouble) = (Some(latest.id), None, None);
         let proof = DurableCheckpoint(latest.manifest.clone());
         cx.world.unpin(latest.id.rank);
         self.inquire(cx);
@@ -409,7 +354,7 @@ impl CheckpointReplicator {
             self.unanswered.entry(member).or_insert(cx.now);
             cx.world.send(
                 Peer::Machine(member),
-                &Message::Inquire { writer: self.writer, durable: self.durable, discarded: self.discarded },
+                &Message::Inquire { writer: self.writer, durable: self.durable },
                 &[],
             );
         }

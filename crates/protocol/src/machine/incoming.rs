@@ -282,11 +282,9 @@ impl Incoming {
         self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
     }
 
-    /// The bytes that the rank has been given, and that its senders must keep until its next checkpoint.
-    pub fn uncovered(&self) -> u64 {
-        // A rank that writes over its lanes can make these anything.
-        let each = self.streams.values().map(|stream| stream.delivered - stream.covered.position);
-        each.fold(0, u64::saturating_add)
+    /// The ranks that must keep something for it until its next checkpoint.
+    pub fn uncovered_senders(&self) -> impl Iterator<Item = Rank> {
+        self.streams.iter().filter(|(_, it)| it.delivered > it.covered.position).map(|(&source, _)| source)
     }
 
     pub fn is_uncovered(&self, source: Rank, mark: Mark) -> bool {

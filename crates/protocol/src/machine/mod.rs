@@ -27,7 +27,6 @@ mod receipt_replicator;
 mod recovery;
 mod replica;
 mod ring;
-mod rounds;
 mod routing;
 mod sender_log;
 mod standstill;
@@ -53,6 +52,7 @@ pub use world::{
     RingState, Rings, SenderLogs, Vaults, World,
 };
 
+use crate::message::Pressure;
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, IncarnationId, MachineId, ORIGIN, Rank, Time};
 use archiving::Archiving;
@@ -62,7 +62,6 @@ use hosted_rank::HostedRank;
 use pool::Pool;
 use recovery::{Inheritance, Progress, Recovery};
 use replica::Replica;
-use rounds::{Opening, Rounds};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -112,8 +111,6 @@ pub struct Machine {
     slots: Slots,
     replicas: BTreeMap<Rank, Replica>,
     holder: Holder,
-    rounds: Rounds,
-    /// In place of rounds, if ranks have their own schedules.
     batches: Batches,
     archiving: Archiving,
     /// Whether the last flush left any rank waiting for room on a link.
@@ -136,7 +133,6 @@ impl Machine {
             slots: BTreeMap::new(),
             replicas: BTreeMap::new(),
             holder: Holder::default(),
-            rounds: Rounds::default(),
             batches: Batches::default(),
             archiving: Archiving::default(),
             is_stalled: false,
@@ -146,11 +142,6 @@ impl Machine {
     /// Changes [`Config::checkpoint_every`], also for the intervals that have begun. Machines need not agree on it.
     pub fn set_interval(&mut self, interval: Duration) {
         self.config.checkpoint_every = interval;
-    }
-
-    /// Says how far the calendar is ahead of this machine's clock. Ranks with their own schedules capture by the calendar.
-    pub fn set_calendar(&mut self, ahead: Duration) {
-        self.batches.calendar = ahead;
     }
 
     /// For those that follow the room that the machine has. Machines need not agree on them.
@@ -189,7 +180,7 @@ impl Machine {
 
     /// Makes a checkpoint of the rank due now. One that is under way counts as that.
     pub fn bring_checkpoint_forward(&mut self, of: IncarnationId) {
-        running(&mut self.slots, of).into_iter().for_each(HostedRank::bring_checkpoint_forward);
+        running(&mut self.slots, of).into_iter().for_each(|it| it.need_checkpoint(Pressure::Filling));
     }
 
     /// The bytes of a rank's sender log that have been received, and only await receivers' checkpoints.
@@ -246,18 +237,13 @@ impl Machine {
         for (rank, (_, slot)) in
             self.slots.extract_if(.., |_, (incarnation_id, _)| cx.roster.has_replaced(*incarnation_id))
         {
-            if cx.roster.has_own_schedules() {
-                self.batches.handle_restart(rank, &slot, cx);
-            }
+            self.batches.handle_restart(rank, &slot, cx);
             if let (RankSlot::Hosted(mut hosted_rank), true) = (slot, cx.config.carries) {
                 hosted_rank.seal_ring(&mut self.holder.pool, cx);
             }
             cx.world.stop(rank);
         }
-        self.rounds.handle_roster(cx);
-        if self.archiving.handle_roster(cx) && !cx.roster.has_own_schedules() {
-            self.rounds.hear_call(cx.roster.round, false);
-        }
+        self.archiving.handle_roster(cx);
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
         for rank in cx.roster.ranks.on(cx.config.me) {
             let placement = &cx.roster.ranks[rank as usize];
@@ -425,7 +411,7 @@ impl Machine {
             }
         }
         self.holder.advance_sweep(&mut self.slots, cx);
-        self.advance_round(now, world);
+        self.advance_checkpoints(now, world);
     }
 
     /// Does what time alone brings on: reminders, retries and checkpoints.
@@ -440,19 +426,12 @@ impl Machine {
         }
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         self.holder.tick(&mut self.slots, cx);
-        if hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.needs_commit()) {
-            self.rounds.hurry(cx.roster.round, cx);
-        }
-        if self.rounds.is_urgent() {
-            hosted_ranks_mut(&mut self.slots).for_each(|hosted_rank| hosted_rank.leave_round_if_late(cx));
-        }
-        self.rounds.remind(cx);
         self.archiving.tick(cx);
-        self.advance_round(now, world);
+        self.advance_checkpoints(now, world);
     }
 
-    /// Starts the checkpoints that are needed, in a round where that can be done, and reports on the round.
-    fn advance_round(&mut self, now: Time, world: &mut impl World) {
+    /// Starts the checkpoints that are needed, and takes those that are under way further.
+    fn advance_checkpoints(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         if cx.roster.prepares_for(cx.config.me).is_some() || !cx.roster.balance.moves.is_empty() {
             let is_any_away =
@@ -461,28 +440,8 @@ impl Machine {
             hosted_ranks_mut(&mut self.slots)
                 .for_each(|hosted_rank| hosted_rank.begin_moving(is_any_away, is_any_in_replay, cx));
         }
-        if cx.roster.has_own_schedules() {
-            self.archiving.advance(&mut self.slots, cx);
-            return self.batches.advance(&mut self.slots, cx);
-        }
-        let is_needed = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_in_need(cx));
-        if is_needed && self.rounds.opening(cx) == Opening::Uncalled {
-            let is_due =
-                hosted_ranks_mut(&mut self.slots).any(|it| it.is_in_need(cx) && it.checkpoint_is_due(cx));
-            self.rounds.hear_call(cx.roster.round, !is_due);
-        }
-        begin_round(&mut self.rounds, &mut self.slots, cx);
-        for hosted_rank in hosted_ranks_mut(&mut self.slots).filter(|_| is_needed) {
-            if hosted_rank.is_in_need(cx) {
-                hosted_rank.meet_need(self.rounds.opening(cx), cx);
-            }
-        }
-        let is_ready = |(_, slot): &(IncarnationId, RankSlot)| match slot {
-            RankSlot::Hosted(hosted_rank) => hosted_rank.is_ready(&self.roster),
-            RankSlot::Recovering(_) | RankSlot::Abandoned => false,
-        };
-        self.rounds.report(|| self.slots.values().all(is_ready), cx);
         self.archiving.advance(&mut self.slots, cx);
+        self.batches.advance(&mut self.slots, cx);
     }
 
     fn hosted_rank(&self, rank: Rank) -> Option<&HostedRank> {
@@ -497,13 +456,6 @@ impl Machine {
         self.slots.values().filter_map(|(_, slot)| {
             if let RankSlot::Hosted(hosted_rank) = slot { Some(&**hosted_rank) } else { None }
         })
-    }
-}
-
-/// Begins the round on this machine, if it has been called.
-fn begin_round(rounds: &mut Rounds, slots: &mut Slots, cx: &mut Context<impl World>) {
-    if rounds.begin(cx) {
-        hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.handle_call(rounds.is_for_logs, cx));
     }
 }
 

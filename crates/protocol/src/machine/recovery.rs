@@ -6,8 +6,7 @@
 //! cannot deliver what it claimed counts as one that never answered. The same members have enough shares of any checkpoint
 //! that was durable, so one of which they have too few is passed over.
 //!
-//! Members leave out provisional checkpoints whose round was not committed. That is settled for good:
-//! the restart gave up the open round, and no later one is committed while a rank is being recovered.
+//! A provisional checkpoint counts only if a member has its certificate, or if the rank has to [jump](crate::durability) to it.
 
 mod fetching;
 
@@ -178,7 +177,11 @@ impl Recovery {
         if self.checkpoint.is_none() && !self.is_loading {
             self.fetch(cx);
         }
-        if self.checkpoint.is_some() && self.read(cx) {
+        let is_kept_log_ready = match &self.checkpoint {
+            Some(Some((id, manifest))) => cx.world.has_checked_kept(id.rank, &manifest.tails),
+            _ => true,
+        };
+        if self.checkpoint.is_some() && self.read(cx) && is_kept_log_ready {
             return self.finish(gathers, cx);
         }
         if self.has_nothing_to_jump_to(cx) {
@@ -281,10 +284,7 @@ impl Recovery {
             self.sets.iter().flat_map(|set| set.members.iter().copied()).collect();
         members.sort();
         members.dedup();
-        let seal = Message::Seal {
-            by: self.incarnation_id,
-            committed: cx.roster.committed_for(self.incarnation_id.rank),
-        };
+        let seal = Message::Seal { by: self.incarnation_id };
         for member in members {
             if !self.answers.contains_key(&member) && !cx.roster.is_lost(member) {
                 cx.world.send(Peer::Machine(member), &seal, &[]);
@@ -362,7 +362,7 @@ impl Recovery {
         if !(base..=base + receipts.len() as u64).contains(&start) {
             return Progress::Hopeless("its saved receipts do not continue its checkpoint".to_string());
         }
-        // No checkpoint is taken before the one before it is durable, and a committed one is durable itself.
+        // No checkpoint is taken before the one before it is durable, and a certified one is durable itself.
         let before =
             checkpoint.as_ref().map_or(0, |(id, _)| id.number - u64::from(id.basis == Basis::SelfContained));
         let durable = self

@@ -9,7 +9,6 @@ use super::receipt_buffer::ReceiptBuffer;
 use super::{Context, Peer, World};
 use crate::durability::{self, Pledge};
 use crate::message::{Carrying, Message, OwnEnd, Part, ReceiptLog, ReceiptSpan, Writer};
-use crate::roster::{Committed, Roster};
 use crate::{CheckpointId, CopyId, Incarnation, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -63,10 +62,8 @@ impl Log {
     }
 }
 
-fn is_superseded(id: CheckpointId, durable: Option<CheckpointId>, roster: &Roster) -> bool {
-    durable.is_some_and(|durable| {
-        id < durable && !(roster.has_own_schedules() && durability::is_kept(id, durable))
-    })
+fn is_superseded(id: CheckpointId, durable: Option<CheckpointId>) -> bool {
+    durable.is_some_and(|durable| id < durable && !durability::is_kept(id, durable))
 }
 
 /// The fields of a [`Message::Receipts`].
@@ -152,16 +149,11 @@ impl Replica {
         peer: Peer,
         writer: Writer,
         durable: Option<CheckpointId>,
-        discarded: Option<CheckpointId>,
         cx: &mut Context<impl World>,
     ) {
         if self.listen(peer, writer, cx) {
             self.durable = self.durable.max(durable);
-            let is_discarded = |id: CheckpointId| {
-                discarded.is_some_and(|last| id <= last && last == CheckpointId { basis: last.basis, ..id })
-            };
-            let roster = cx.roster;
-            self.remove(|id| is_superseded(id, durable, roster) || is_discarded(id), cx);
+            self.remove(|id| is_superseded(id, durable), cx);
             self.tell_writer(cx);
         }
     }
@@ -186,7 +178,7 @@ impl Replica {
         let incarnation_id =
             IncarnationId { rank: id.checkpoint.rank, incarnation: id.checkpoint.incarnation };
         if self.copies.contains_key(&id)
-            || self.admits(incarnation_id, cx) && !is_superseded(id.checkpoint, self.durable, cx.roster)
+            || self.admits(incarnation_id, cx) && !is_superseded(id.checkpoint, self.durable)
         {
             self.copies.insert(id, Copy::of_stored(id, cx));
             self.tell_writer(cx);
@@ -229,13 +221,7 @@ impl Replica {
         matches!(self.copies.get(&id), Some(Copy::Intact | Copy::InDoubt))
     }
 
-    pub fn handle_seal(
-        &mut self,
-        peer: Peer,
-        by: IncarnationId,
-        committed: Committed,
-        cx: &mut Context<impl World>,
-    ) {
+    pub fn handle_seal(&mut self, peer: Peer, by: IncarnationId, cx: &mut Context<impl World>) {
         if !self.admits(by, cx) {
             return;
         }
@@ -246,13 +232,9 @@ impl Replica {
             base: log.receipt_buffer.base(),
             own: log.own,
         });
-        let copies = self.copies.keys().copied().filter(|id| committed.admits(id.checkpoint)).collect();
-        let pledge = self.pledge.as_ref().map(|it| postcard::to_io(it, Vec::new()).expect("a Vec takes it"));
-        cx.world.send(
-            peer,
-            &Message::Sealed { by, receipts, copies, durable: self.durable },
-            &pledge.unwrap_or_default(),
-        );
+        let copies = self.copies.keys().copied().collect();
+        let (durable, pledge) = (self.durable, self.pledge.clone());
+        cx.world.send(peer, &Message::Sealed { by, receipts, copies, durable, pledge }, &[]);
     }
 
     pub fn handle_read(

@@ -1,8 +1,8 @@
-//! Takes each message to the part that it is for: a replica, the round, or a rank that lives here.
+//! Takes each message to the part that it is for: a replica, the batch, or a rank that lives here.
 
 use super::recovery::Answer;
 use super::replica::{Batch, Carried, Replica};
-use super::{Context, Machine, Peer, RankSlot, World, begin_round, context};
+use super::{Context, Machine, Peer, RankSlot, World, context};
 use crate::durability;
 use crate::message::Message;
 use crate::{Destination, Rank, Time};
@@ -58,12 +58,12 @@ impl Machine {
             }
             Message::Ping => return cx.world.send(peer, &Message::Pong, &[]),
             Message::Pong => return self.holder.handle_pong(peer),
-            Message::Inquire { writer, durable, discarded } => {
+            Message::Inquire { writer, durable } => {
                 return replica(&mut self.replicas, writer.incarnation_id.rank)
-                    .handle_inquiry(peer, writer, durable, discarded, cx);
+                    .handle_inquiry(peer, writer, durable, cx);
             }
-            Message::Seal { by, committed } => {
-                return replica(&mut self.replicas, by.rank).handle_seal(peer, by, committed, cx);
+            Message::Seal { by } => {
+                return replica(&mut self.replicas, by.rank).handle_seal(peer, by, cx);
             }
             Message::Read { by, writer, at } => {
                 return replica(&mut self.replicas, by.rank).handle_read(peer, by, writer, at, cx);
@@ -73,22 +73,6 @@ impl Machine {
                     cx.world.forward(checkpoint, to);
                 }
                 return;
-            }
-            Message::Round { round, ready, is_for_logs, is_urgent } => {
-                self.rounds.hear_call(round, is_for_logs);
-                if is_urgent {
-                    self.rounds.hurry(round, cx);
-                }
-                if let (Peer::Machine(child), true) = (peer, ready) {
-                    self.rounds.hear_ready(child, round);
-                }
-                return;
-            }
-            // These may overtake the call, and the rank must have decided whether to join before it answers.
-            Message::Taken { of, round, .. } | Message::AskTaken { of, round, .. } => {
-                self.rounds.hear_call(round, false);
-                begin_round(&mut self.rounds, &mut self.slots, cx);
-                of
             }
             Message::Payload { to: Destination::Rank(rank), .. } => rank,
             Message::StreamStatus(ref stream_status) => match stream_status.to {
@@ -105,7 +89,7 @@ impl Machine {
                     .handle_pledge(peer, writer, pledge, cx);
             }
             Message::Durability(ref message) => {
-                if let (Peer::Machine(from), true) = (peer, cx.roster.has_own_schedules()) {
+                if let Peer::Machine(from) = peer {
                     self.batches.handle_message(from, message, &mut self.slots, cx);
                 }
                 return;
@@ -125,8 +109,10 @@ impl Machine {
             }
             (Some((incarnation_id, RankSlot::Recovering(recovery))), message, Peer::Machine(from)) => {
                 match *message {
-                    Message::Sealed { by, receipts, ref copies, durable } if by == *incarnation_id => {
-                        let pledge = postcard::from_bytes(body).ok();
+                    Message::Sealed { by, receipts, ref copies, durable, ref pledge }
+                        if by == *incarnation_id =>
+                    {
+                        let pledge = pledge.as_deref().cloned();
                         recovery.handle_sealed(
                             from,
                             Answer { receipts, copies: copies.clone(), durable, pledge },

@@ -152,6 +152,19 @@ impl SenderLog {
         self.streams[&tail.stream].shorten(tail, landmark, taken, cx)
     }
 
+    /// The ranks for which it keeps anything.
+    pub fn uncovered_receivers(&self) -> impl Iterator<Item = Rank> {
+        self.streams
+            .values()
+            .filter(|stream| stream.backlog() > 0)
+            .filter_map(|stream| stream.tail().receiver())
+    }
+
+    /// All that it has of a stream that it has.
+    pub fn tail(&self, to: Destination) -> Tail {
+        self.streams[&to].tail()
+    }
+
     pub fn received_backlog(&self) -> u64 {
         self.totals.received_backlog
     }

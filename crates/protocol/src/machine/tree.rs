@@ -1,6 +1,6 @@
-//! A machine's place in the tree along which rounds, gathers and sweeps travel.
+//! A machine's place in the tree along which gathers and sweeps travel.
 //!
-//! A round can be given up, but a gather or a sweep needs every link of the tree. So what they send on a link that seems
+//! A gather or a sweep needs every link of the tree. So what they send on a link that seems
 //! bad also takes a *detour*, through a third machine, and the answer comes back the same way.
 //!
 //! Only an unanswered ping makes a link seem bad. While one machine is silent or recovering, all others wait for their
@@ -42,13 +42,7 @@ pub fn may_have_cold_paths(roster: &Roster) -> bool {
 }
 
 impl Seat {
-    /// In the tree of the machines that host ranks.
-    pub fn among_hosts(me: MachineId, roster: &Roster) -> Option<Seat> {
-        Seat::among(me, &roster.hosts)
-    }
-
-    /// The same tree, with all other machines that may hold carried receipts as further leaves. So it needs few
-    /// connections of its own.
+    /// In the tree of the machines that host ranks, with all others that may hold carried receipts as further leaves.
     pub fn among_holders(me: MachineId, roster: &Roster) -> Option<Seat> {
         let hosts = BTreeSet::from_iter(roster.hosts.iter());
         let live = roster.machines.iter().filter(|(_, machine)| !machine.lost).map(|(id, _)| id);

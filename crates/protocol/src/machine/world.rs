@@ -173,11 +173,17 @@ pub trait SenderLogs {
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
 
-    /// With [own schedules](crate::durability), before [`RankProcesses::stop`]: keeps these parts of the rank's log for its
+    /// Before [`RankProcesses::stop`]: keeps these parts of the rank's log for its
     /// successors on this machine, in place of any that were kept. A driver that keeps none survives fewer crashes.
     fn keep_log(&mut self, _rank: Rank, _tails: &[Tail]) {}
 
-    /// After [`RankProcesses::start`]: puts what was kept in front of this tail, if it reaches there with the same digest.
+    /// Whether the driver knows which of the kept streams reach these tails, with the same digest. If not, it finds out in the
+    /// background, and then calls [`flush`](super::Machine::flush).
+    fn has_checked_kept(&mut self, _rank: Rank, _tails: &[Tail]) -> bool {
+        true
+    }
+
+    /// After [`RankProcesses::start`]: puts what was kept in front of this tail, if it reaches there.
     /// Gives the mark at which the stream then begins.
     fn prepend_kept(&mut self, _rank: Rank, tail: Tail) -> Mark {
         tail.base
@@ -249,7 +255,7 @@ pub trait Vaults {
     /// Lets go of the rank's pinned checkpoint, and abandons its deposits.
     fn unpin(&mut self, rank: Rank);
 
-    /// The same for one that will never be durable.
+    /// The same for one that has just been pinned, and will never be durable.
     fn discard(&mut self, rank: Rank) {
         self.unpin(rank);
     }
@@ -299,7 +305,7 @@ pub struct Config {
     /// Whether ranks may hand each other receipts that are not saved. It is the same on all machines, and needs protection.
     pub carries: bool,
     pub copies: Copies,
-    /// A rank's checkpoint falls due this long after its last, and then calls a round.
+    /// A rank's checkpoint falls due this long after its last, and it then calls its neighbours.
     pub checkpoint_every: Duration,
     pub archive_every: Option<Duration>,
     pub wait_for_machines: Duration,
@@ -330,18 +336,18 @@ pub struct Limits {
     pub receipts_per_checkpoint: u64,
     /// The most stderr since a rank's last capture that its receipts hold. It may print much before it can be captured.
     pub stderr_per_checkpoint: u64,
-    /// Tails that add up to no more than this are not worth waiting for a notice or a commit.
+    /// Tails that add up to no more than this are not worth waiting for receivers.
     pub short_tails: u64,
     /// A smaller checkpoint is stored whole. Its shares would cost more in connections and syncs than they save.
     pub least_coded: u64,
-    /// Tails that add up to more than this are worth a long wait for a round, and another capture.
+    /// Tails that add up to more than this are worth a long wait for receivers, and their captures.
     pub heavy_tails: u64,
     /// The stores may have no room for more than this of one rank's tails.
     pub longest_tails: u64,
-    /// A rank for which senders keep this much joins every round, however recent its last checkpoint.
+    /// A rank that has received this much since its last capture joins any call, however recent that is.
     pub busy_receiver: u64,
-    /// The least time from one round to the next. A rank that needs a checkpoint sooner may take it alone.
-    pub between_rounds: Duration,
+    /// However small its tails, a rank waits this long for a neighbour.
+    pub least_patience: Duration,
     /// The least time from one sweep to the next. A carried receipt is held for two to three times as long.
     pub between_sweeps: Duration,
 }
@@ -364,7 +370,7 @@ impl Default for Limits {
             heavy_tails: 64 << 20,
             longest_tails: u64::MAX,
             busy_receiver: 16 << 20,
-            between_rounds: Duration::from_millis(250),
+            least_patience: Duration::from_millis(250),
             between_sweeps: Duration::from_millis(200),
         }
     }

@@ -5,7 +5,7 @@
 //! instant: no checkpoint depends on what followed another, and the program's files have one state at it.
 //! A rank that is computing at that instant is isolated from the job instead, until it captures.
 
-use crate::{MachineId, Round};
+use crate::MachineId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,8 +14,6 @@ pub struct Archives {
     pub attempt: Option<Attempt>,
     /// The number of the latest attempt.
     pub begun: u64,
-    /// The round in which ranks capture for the latest cut that was begun.
-    pub round: Round,
     /// The number of the latest cut that every rank has passed, or 0, and when that was decided.
     pub cut: u64,
     pub cut_unix_ms: u64,

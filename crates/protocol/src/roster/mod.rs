@@ -14,7 +14,7 @@ pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
 
 use crate::durability::Repairs;
-use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, Rank, Round, Share};
+use crate::{Incarnation, IncarnationId, MachineId, Rank, Share};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -37,13 +37,11 @@ pub struct Roster {
     pub departed: Arc<VecDeque<MachineId>>,
     /// Empty until the job has started.
     pub ranks: Placements,
-    /// The machines that host ranks, by their places in the tree of rounds. It changes only with `round`.
+    /// The machines that host ranks, by their places in the tree of sweeps. It changes only with `layout`.
     pub hosts: Arc<Vec<MachineId>>,
-    /// The round of checkpoints that is open. It ends with its commit, or is given up when any rank
-    /// gets a new replica set, as each new incarnation does.
-    pub round: Round,
-    /// The latest round that was committed, or 0.
-    pub committed: Round,
+    /// Grows whenever any rank gets a new replica set, as each new incarnation does.
+    #[serde(default)]
+    pub layout: u64,
     /// Grows whenever a machine goes, or any rank gets a new replica set, as each new incarnation does. It is 0 at the
     /// start. A gather or a sweep counts only if every machine has taken part in the same era.
     pub era: u64,
@@ -62,9 +60,9 @@ pub struct Roster {
     pub orders: Arc<Orders>,
     #[serde(default)]
     pub balance: Arc<Balance>,
-    /// Set if ranks checkpoint on their [own schedules](crate::durability), and so no round is ever called.
-    #[serde(default)]
-    pub repairs: Option<Arc<Repairs>>,
+    /// Some records of format 6 have a null under the field's own name.
+    #[serde(default, rename = "repair")]
+    pub repairs: Arc<Repairs>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
     pub doubts: Arc<Vec<Doubt>>,
     /// The machines from or on which no rank can be restarted without a doubt, each with the text of that.
@@ -127,27 +125,6 @@ impl ReplicaSet {
     /// Whether the members that `answer` include one of any `k` that acknowledged something.
     pub fn is_readable(&self, k: usize, answer: impl Fn(MachineId) -> bool) -> bool {
         self.members.iter().filter(|&&member| !answer(member)).count() < k
-    }
-}
-
-/// Which of a rank's checkpoints recovery may use.
-///
-/// This also admits provisional checkpoints of rounds that were given up before `round`. But no
-/// round is committed until each of those is behind a durable one, which recovery will prefer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Committed {
-    pub round: Round,
-    /// The oldest incarnation that still has a replica set. A later one has stored again all that
-    /// counts of those before it.
-    pub since: Incarnation,
-}
-
-impl Committed {
-    pub fn admits(self, id: CheckpointId) -> bool {
-        match id.basis {
-            Basis::Provisional(round) => round <= self.round && id.incarnation >= self.since,
-            Basis::SelfContained => true,
-        }
     }
 }
 
@@ -218,10 +195,6 @@ pub enum Proposal {
     /// Vaults have lost copies of the rank's checkpoints, or those have been made again. Each incarnation numbers its
     /// reports, and the greatest counts.
     Copies { incarnation_id: IncarnationId, report: u64, shortage: Shortage },
-    /// Every capture that was announced in this round is on k vaults. Void once the round has ended.
-    Commit { round: Round },
-    /// A rank has discarded a capture that it announced in this round. Void once the round has ended.
-    GiveUpRound { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
     Exited { incarnation_id: IncarnationId, code: i32, finish: Finish },
     /// The rank called `MPI_Abort`. End the job with `code`, once every rank [has its output](Proposal::HasOutput).
@@ -351,21 +324,8 @@ impl Roster {
             .is_some_and(|placement| placement.incarnation > incarnation_id.incarnation)
     }
 
-    pub fn has_own_schedules(&self) -> bool {
-        self.repairs.is_some()
-    }
-
     pub fn is_unrepaired(&self, rank: Rank) -> bool {
-        self.repairs.as_ref().is_some_and(|repairs| repairs.is_unrepaired(rank))
-    }
-
-    pub fn committed_for(&self, rank: Rank) -> Committed {
-        if self.has_own_schedules() {
-            // Recovery chooses for itself, once it has heard the pledges.
-            return Committed { round: Round::MAX, since: 0 };
-        }
-        let oldest = self.placement(rank).and_then(|placement| placement.sets.first());
-        Committed { round: self.committed, since: oldest.map_or(0, |set| set.writer) }
+        self.repairs.is_unrepaired(rank)
     }
 
     /// Whether the job has ended with an archive of all that it did.

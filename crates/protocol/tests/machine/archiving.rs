@@ -16,7 +16,7 @@ fn root() -> Lone {
 
 fn leaf() -> Lone {
     let mut lone = root();
-    lone.decide(|roster| (roster.hosts, roster.round) = (Arc::new(vec![B, ME]), roster.round + 1));
+    lone.decide(|roster| (roster.hosts, roster.layout) = (Arc::new(vec![B, ME]), roster.layout + 1));
     lone
 }
 

@@ -3,7 +3,6 @@
 use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::machine::{Config, Exit, RankEvent};
-use regrow_protocol::message::Message;
 use regrow_protocol::rank::Capture;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Mark, Rank};
@@ -44,29 +43,6 @@ fn a_capture_that_could_not_be_stored_now_counts_as_a_crash() {
     cut(&mut yet_to_be_archived);
     store(&mut yet_to_be_archived, 1);
     assert_disowned(&capture(&mut yet_to_be_archived, 0));
-}
-
-#[test]
-fn a_sender_never_shortens_its_tail_by_a_capture_that_the_commit_would_not_wait_for() {
-    let mut lone = running(config());
-    let round = lone.machine.roster().round;
-    let ask =
-        |lone: &mut Lone| match sent_to(B, &lone.hear(B, Message::AskTaken { by: 1, of: 0, round }, &[]))[..]
-        {
-            [Message::Taken { mark, .. }] => mark,
-            ref answer => panic!("it answered {answer:?}"),
-        };
-    receive(&mut lone, 10);
-    // Its own checkpoint falls due, and calls the round.
-    lone.now += config().checkpoint_every;
-    assert!(lone.wait(SECOND).contains(&Act::RequestCapture(0)));
-    capture(&mut lone, 4);
-    store(&mut lone, 1);
-    assert_eq!(ask(&mut lone), mark(4));
-
-    lone.rank(0, RankEvent::WantsCheckpoint);
-    capture(&mut lone, 10);
-    assert!(ask(&mut lone).position <= mark(4).position);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use regrow_protocol::machine::{Assurance, Config, Exit, Limits, Peer, RankEvent,
 use regrow_protocol::message::{Carrying, Message, OwnEnd, Part, ReceiptSpan, Writer};
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::roster::{Committed, Proposal};
+use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank};
 
 pub fn carrying() -> Config {
@@ -209,7 +209,7 @@ fn a_logger_knows_how_much_of_its_copy_the_rank_made_wherever_that_ends() {
         (running(Config { limits, ..carrying() }), RankEvent::Inserted(Receipt::Missed { through: 9 }));
     let acts = [observe(&mut lone), lone.rank(0, inserted), observe(&mut lone), lone.wait(TICK)].concat();
     for (len, (made, torn)) in (1..).zip([(1, 0), (2, 0), (2, 1), (2, 0), (3, 0), (4, 0)]) {
-        let seal = Message::Seal { by: incarnation_id(1), committed: Committed { round: 0, since: 0 } };
+        let seal = Message::Seal { by: incarnation_id(1) };
         let frames = batches(B, &acts);
         let repeated = [frames[0].clone(), (seal, Vec::new())];
         let answer = answer_of(&mut logger(), frames.into_iter().take(len).chain(repeated));

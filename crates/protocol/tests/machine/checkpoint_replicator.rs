@@ -1,12 +1,12 @@
 //! Rank 0 runs here, and has taken a checkpoint.
 
-use crate::hosting::{NEIGHBOUR, ack, append, capture, mark, receive, running, save, stream_status, writer};
+use crate::hosting::{capture, receive, running, save, stream_status};
 use crate::lone::*;
 use regrow_protocol::machine::{Config, RankEvent, VaultEvent};
 use regrow_protocol::message::{Message, Pressure, Writer};
 use regrow_protocol::rank::Capture;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Basis, CheckpointId, MachineId};
+use regrow_protocol::{CheckpointId, MachineId};
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -213,62 +213,4 @@ fn a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped() {
     assert!(tries_another(Pressure::Full, false));
     assert!(!tries_another(Pressure::Full, true), "it is only slow");
     assert!(!tries_another(Pressure::Filling, false), "nobody is waiting");
-}
-
-#[test]
-fn a_commit_is_not_waited_for_while_a_sender_is_stopped() {
-    let falls_back = |does_c_answer: bool| {
-        let mut lone = running(config());
-        // A tail that is worth waiting a second for.
-        append(&mut lone, NEIGHBOUR, 256 << 20);
-        save(&mut lone);
-        lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
-        receive(&mut lone, 10);
-        lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]);
-        capture(&mut lone, 10);
-        let round = lone.machine.roster().round;
-        lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: mark(1 << 20) }, &[]);
-        let copies = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }.into()];
-        let holding = Message::Holding { recount: 0, writer: writer(&lone), copies };
-        for vault in [ME, B].into_iter().chain(does_c_answer.then_some(C)) {
-            lone.hear(vault, holding.clone(), &[]);
-        }
-        lone.wait(SECOND / 2).iter().any(|act| matches!(act, Act::Repin(id, _) if *id == checkpoint(0, 1)))
-    };
-    assert!(falls_back(false) && !falls_back(true));
-}
-
-/// Whether it gives up on its round in this time. All its vaults answer, and no sender is stopped for it.
-fn gives_up(own_pressure: Pressure, tail: u64, tenths: u32) -> bool {
-    let mut lone = running(config());
-    append(&mut lone, NEIGHBOUR, tail);
-    save(&mut lone);
-    lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
-    receive(&mut lone, 10);
-    lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Filling)), &[]);
-    capture(&mut lone, 10);
-    let round = lone.machine.roster().round;
-    lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: mark(1 << 20) }, &[]);
-    lone.rank(0, RankEvent::Pressure(own_pressure));
-    let copies = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }.into()];
-    let holding = Message::Holding { recount: 0, writer: writer(&lone), copies };
-    (0..tenths).any(|_| {
-        [ME, B, C].into_iter().for_each(|vault| drop(lone.hear(vault, holding.clone(), &[])));
-        lone.wait(SECOND / 10).iter().any(|act| matches!(act, Act::Repin(id, _) if *id == checkpoint(0, 1)))
-    })
-}
-
-/// The pin keeps the pages that its receiver has let it free.
-#[test]
-fn a_rank_whose_own_log_is_full_does_not_wait_long_for_a_commit() {
-    assert!(gives_up(Pressure::Full, 1 << 20, 3));
-    assert!(gives_up(Pressure::Full, 256 << 20, 11));
-    assert!(!gives_up(Pressure::Filling, 1 << 20, 50), "nobody is waiting");
-}
-
-/// A known issue. It cannot tell a silent machine from a slow round, and storing long tails for the latter costs more.
-#[test]
-#[should_panic(expected = "it waits for the round")]
-fn known_issue_a_rank_with_a_large_full_log_does_not_wait_for_a_silent_machine() {
-    assert!(gives_up(Pressure::Full, 256 << 20, 5), "it waits for the round");
 }

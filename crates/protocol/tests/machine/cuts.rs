@@ -22,20 +22,12 @@ fn copied(lone: &mut Lone, archive: u64, is_written: bool) -> Vec<Proposal> {
 #[test]
 fn each_phase_is_reported_once_when_the_rank_has_done_its_part() {
     let mut lone = running(config());
-    let round = lone.machine.roster().round;
-    let is_call = |message: &Message| matches!(message, Message::Round { .. });
     assert_eq!(proposed(&enter(&mut lone, 1, Phase::Preparing)), [done(1, Phase::Preparing)]);
     let acts = [lone.decide(|_| ()), lone.wait(SECOND)].concat();
-    assert!(proposed(&acts).is_empty() && !acts.contains(&ASKED) && !sent_to(B, &acts).iter().any(is_call));
+    assert!(proposed(&acts).is_empty() && !acts.contains(&ASKED));
 
     let acts = enter(&mut lone, 1, Phase::Cutting);
     assert!(proposed(&acts).is_empty() && acts.contains(&ASKED));
-    assert!(sent_to(B, &acts).contains(&Message::Round {
-        round: round + 1,
-        ready: false,
-        is_for_logs: false,
-        is_urgent: false
-    }));
     assert_eq!(proposed(&capture(&mut lone, 0)), [done(1, Phase::Cutting)]);
 
     assert_eq!(proposed(&enter(&mut lone, 1, Phase::Writing)), []);
@@ -155,10 +147,10 @@ fn the_archive_is_given_up_if_it_uses_a_file_or_ends_first_or_would_keep_a_stop_
 }
 
 #[test]
-fn a_capture_from_after_the_cut_is_not_announced_in_the_round_of_the_cut() {
+fn a_capture_from_after_the_cut_is_not_announced_as_the_cuts() {
     let mut lone = running(config());
     enter(&mut lone, 1, Phase::Preparing);
-    // Its capture for the cut answers a request from before that round.
+    // Its capture for the cut answers a request from before the cut.
     receive(&mut lone, 10);
     lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]);
     enter(&mut lone, 1, Phase::Cutting);
@@ -169,5 +161,5 @@ fn a_capture_from_after_the_cut_is_not_announced_in_the_round_of_the_cut() {
 
     assert!(lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]).contains(&ASKED));
     let acts = capture(&mut lone, 10);
-    assert!(!sent_to(B, &acts).iter().any(|message| matches!(message, Message::Taken { .. })));
+    assert_eq!(announced(&acts), [(None, mark(10))]);
 }

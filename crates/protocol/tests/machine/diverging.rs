@@ -32,6 +32,7 @@ fn restored_after(earlier: Option<&Manifest>, tails: &[Tail], script: &[Receipt]
             receipts,
             copies: vec![checkpoint(0, 1).into()],
             durable: None,
+            pledge: None,
         };
         lone.hear(replica, sealed, &[]);
     }

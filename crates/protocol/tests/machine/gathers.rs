@@ -63,7 +63,7 @@ fn sealed(lone: &mut Lone, from: MachineId, log: Option<(u64, OwnEnd)>) -> Vec<A
     let receipts = log.map(|(len, own)| ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + len, own });
     lone.hear(
         from,
-        Message::Sealed { by: incarnation_id(1), receipts, copies: Vec::new(), durable: None },
+        Message::Sealed { by: incarnation_id(1), receipts, copies: Vec::new(), durable: None, pledge: None },
         &[],
     )
 }

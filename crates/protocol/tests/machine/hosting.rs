@@ -1,6 +1,7 @@
 //! The steps that stories about a hosted rank share. Rank 0 runs here, and rank 1 on B.
 
 use crate::lone::*;
+use regrow_protocol::durability::{self, Announcement};
 use regrow_protocol::machine::{Config, RankEvent};
 use regrow_protocol::message::{Ack, Message, Pressure, ReceiptLog, StreamStatus, Writer};
 use regrow_protocol::rank::Capture;
@@ -12,7 +13,7 @@ use std::time::Duration;
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const NEIGHBOUR: Destination = Destination::Rank(1);
 
-/// This machine is the root of the tree of rounds, and rank 0 writes to set 2.
+/// This machine is the first of the hosts, and rank 0 writes to set 2.
 pub fn running(config: Config) -> Lone {
     let mut lone = Lone::new(config);
     lone.place(0, &[set(2, 0, &[ME, B, C])]);
@@ -36,8 +37,13 @@ pub fn restarted(config: Config, receipts: &[Receipt]) -> Lone {
     let log =
         ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + bytes.len() as u64, own: Default::default() };
     for logger in [B, C] {
-        let sealed =
-            Message::Sealed { by: incarnation_id(1), receipts: Some(log), copies: Vec::new(), durable: None };
+        let sealed = Message::Sealed {
+            by: incarnation_id(1),
+            receipts: Some(log),
+            copies: Vec::new(),
+            durable: None,
+            pledge: None,
+        };
         lone.hear(logger, sealed, &[]);
     }
     lone.hear(B, Message::Excerpt { by: incarnation_id(1), writer: 0, at: ORIGIN }, &bytes);
@@ -103,6 +109,21 @@ pub fn store(lone: &mut Lone, number: u64) -> Vec<Act> {
     [ME, B].into_iter().flat_map(|vault| lone.hear(vault, holding.clone(), &[])).collect()
 }
 
+/// Rank 1 says that its capture has this much of rank 0's stream.
+pub fn announce(lone: &mut Lone, mark: Mark) -> Vec<Act> {
+    let announcement = Announcement { by: IncarnationId { rank: 1, incarnation: 0 }, of: 0, cut: None, mark };
+    lone.hear(B, Message::Durability(durability::Message::Announce(announcement)), &[])
+}
+
+/// What rank 1 is told of rank 0's captures.
+pub fn announced(acts: &[Act]) -> Vec<(Option<u64>, Mark)> {
+    let announcement = |message| match message {
+        Message::Durability(durability::Message::Announce(it)) => Some((it.cut, it.mark)),
+        _ => None,
+    };
+    sent_to(B, acts).into_iter().filter_map(announcement).collect()
+}
+
 pub fn writer(lone: &Lone) -> Writer {
     let set = lone.machine.roster().ranks[0].sets.last().expect("a rank has a set");
     Writer { incarnation_id: incarnation_id(set.writer), set: set.version }
@@ -113,10 +134,6 @@ pub fn enter(lone: &mut Lone, number: u64, phase: Phase) -> Vec<Act> {
     lone.decide(|roster| {
         roster.archives.attempt = Some(Attempt { number, phase, is_last: roster.archives.is_stopping });
         roster.archives.begun = number;
-        if phase == Phase::Cutting {
-            roster.round += 1;
-            roster.archives.round = roster.round;
-        }
     })
 }
 

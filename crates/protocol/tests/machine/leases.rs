@@ -32,7 +32,7 @@ fn a_successor_waits_out_a_lease_from_the_seal_and_says_how_long_that_took() {
     for logger in [B, C] {
         lone.hear(
             logger,
-            Message::Sealed { by, receipts: Some(log), copies: Vec::new(), durable: None },
+            Message::Sealed { by, receipts: Some(log), copies: Vec::new(), durable: None, pledge: None },
             &[],
         );
         lone.wait(LEASE / 4);

@@ -165,7 +165,7 @@ impl Lone {
         self.step(|machine, now, world| machine.handle_roster(Arc::new(roster), now, world))
     }
 
-    /// Places the next rank, or moves an earlier one. As with any new set, that ends the round.
+    /// Places the next rank, or moves an earlier one.
     pub fn place(&mut self, rank: Rank, sets: &[ReplicaSet]) -> Vec<Act> {
         self.decide(|roster| {
             if roster.placement(rank).is_some() {
@@ -176,7 +176,7 @@ impl Lone {
             let mut hosts: Vec<_> = roster.ranks.distinct().map(|placement| placement.machine).collect();
             hosts.sort();
             hosts.dedup();
-            (roster.hosts, roster.round) = (Arc::new(hosts), roster.round + 1);
+            (roster.hosts, roster.layout) = (Arc::new(hosts), roster.layout + 1);
             roster.era += u64::from(sets.len() > 1);
             roster.version = sets.iter().map(|set| set.version).fold(roster.version, u64::max);
         })

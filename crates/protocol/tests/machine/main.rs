@@ -11,6 +11,7 @@ mod endings;
 mod gathers;
 mod hosting;
 mod lanes;
+mod leaning;
 mod leases;
 mod lone;
 mod moving;

@@ -141,15 +141,3 @@ fn busy_sources_share_the_room_until_they_fall_quiet() {
         assert_eq!(ask_for_more(&mut lone, 3, Pressure::None), share);
     }
 }
-
-#[test]
-#[should_panic(expected = "it is checkpointed for a stranger's log")]
-fn known_issue_a_busy_rank_keeps_its_own_schedule_when_a_strangers_log_fills() {
-    let mut lone = running();
-    lone.machine.limits_mut().busy_receiver = 100;
-    lone.decide(|roster| (roster.round, roster.hosts) = (roster.round + 1, vec![ME, B, C].into()));
-    arrive(&mut lone, 1, 0, 100);
-    let round = lone.machine.roster().round;
-    let acts = lone.hear(C, Message::Round { round, ready: false, is_for_logs: true, is_urgent: false }, &[]);
-    assert!(!acts.contains(&Act::RequestCapture(0)), "it is checkpointed for a stranger's log");
-}

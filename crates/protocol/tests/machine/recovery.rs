@@ -30,6 +30,7 @@ fn answer(
             receipts,
             copies: Vec::from_iter(checkpoint.map(Into::into)),
             durable: None,
+            pledge: None,
         },
         &[],
     )

@@ -3,7 +3,6 @@
 use crate::lone::*;
 use regrow_protocol::machine::{TICK, VaultEvent};
 use regrow_protocol::message::{Message, ReceiptSpan, Writer};
-use regrow_protocol::roster::Committed;
 use regrow_protocol::{CheckpointId, CopyId, IncarnationId, ORIGIN};
 
 const FIRST: Writer = Writer { incarnation_id: IncarnationId { rank: 0, incarnation: 0 }, set: 2 };
@@ -16,12 +15,11 @@ fn replica() -> Lone {
 }
 
 fn inquire(lone: &mut Lone, writer: Writer) -> Vec<Act> {
-    lone.hear(B, Message::Inquire { writer, durable: None, discarded: None }, &[])
+    lone.hear(B, Message::Inquire { writer, durable: None }, &[])
 }
 
 fn seal(lone: &mut Lone) -> Vec<Message> {
-    let committed = Committed { round: 0, since: 0 };
-    sent_to(D, &lone.hear(D, Message::Seal { by: incarnation_id(1), committed }, &[]))
+    sent_to(D, &lone.hear(D, Message::Seal { by: incarnation_id(1) }, &[]))
 }
 
 fn sealed_with(checkpoint: Option<CheckpointId>) -> [Message; 1] {
@@ -30,6 +28,7 @@ fn sealed_with(checkpoint: Option<CheckpointId>) -> [Message; 1] {
         receipts: None,
         copies: Vec::from_iter(checkpoint.map(Into::into)),
         durable: None,
+        pledge: None,
     }]
 }
 

@@ -10,7 +10,7 @@ use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Destination, IncarnationId, ORIGIN};
 
 fn nothing_for(by: IncarnationId) -> Message {
-    Message::Sealed { by, receipts: None, copies: Vec::new(), durable: None }
+    Message::Sealed { by, receipts: None, copies: Vec::new(), durable: None, pledge: None }
 }
 
 fn starts(acts: &[Act]) -> bool {

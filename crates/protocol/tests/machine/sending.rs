@@ -161,9 +161,9 @@ fn a_tail_that_its_receiver_has_captured_is_dropped_but_for_what_is_too_long_to_
         capture(&mut lone, 0);
 
         write(&mut lone, ONE, 1);
-        let (taken, round) = (mark(CONFIRMED + rest + 1), lone.machine.roster().round);
+        let taken = mark(CONFIRMED + rest + 1);
         answer(&mut lone, ONE, taken, Mark::START);
-        let acts = lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: taken }, &[]);
+        let acts = crate::hosting::announce(&mut lone, taken);
         let base = |act| if let Act::Repin(_, manifest) = act { Some(manifest.tails[0].base) } else { None };
         assert_eq!(acts.into_iter().find_map(base), Some(mark(CONFIRMED + if is_read { rest } else { 0 })));
     }

@@ -95,7 +95,13 @@ fn a_recovery_waits_only_a_moment_to_hear_of_shares_that_it_could_do_without() {
         let (heard, mut acts) = (4 + usize::from(last_answers), Vec::new());
         for (vault, share) in shares_on(&ALL).into_iter().take(heard) {
             let copies = vec![CopyId { checkpoint: checkpoint(0, 1), share }];
-            let sealed = Message::Sealed { by: incarnation_id(1), receipts: None, copies, durable: None };
+            let sealed = Message::Sealed {
+                by: incarnation_id(1),
+                receipts: None,
+                copies,
+                durable: None,
+                pledge: None,
+            };
             acts.extend(lone.hear(vault, sealed, &[]));
         }
         acts.extend(lone.wait(Duration::from_millis(if last_answers { 0 } else { 50 })));
@@ -120,7 +126,7 @@ fn a_recovery_reads_the_share_of_a_vault_whose_whole_copy_has_failed() {
         };
         lone.hear(
             vault,
-            Message::Sealed { by: incarnation_id(1), receipts: None, copies, durable: None },
+            Message::Sealed { by: incarnation_id(1), receipts: None, copies, durable: None, pledge: None },
             &[],
         );
     }
@@ -132,7 +138,7 @@ fn a_recovery_reads_the_share_of_a_vault_whose_whole_copy_has_failed() {
 fn a_vault_does_not_offer_the_share_beside_a_damaged_whole_copy() {
     let mut lone = running(config());
     let writer = writer(&lone);
-    lone.hear(ME, Message::Inquire { writer, durable: None, discarded: None }, &[]);
+    lone.hear(ME, Message::Inquire { writer, durable: None }, &[]);
     whole_and_share().into_iter().for_each(|copy| drop(lone.vault(VaultEvent::Arrived(copy))));
     let acts = lone.vault(VaultEvent::Damaged(checkpoint(0, 1).into()));
     assert_eq!(sent_to(ME, &acts), [Message::Holding { writer, copies: Vec::new(), recount: 0 }]);

@@ -1,18 +1,12 @@
 //! A payload is freed only once a checkpoint of its receiver that contains it outlasts any k-1 disks.
 //!
-//! Leaving it out of the sender's own checkpoint is freeing it too. And no recovery may start from so
-//! early that it needs what was freed. For output, the console's synced journal is the checkpoint.
+//! No recovery may start from so early that it needs what was freed. For output, the console's synced journal is the checkpoint.
 //!
-//! A provisional checkpoint counts for nothing until its very round is committed. By then it must
-//! outlast as many.
-//!
-//! With own schedules it counts once its certificate is on k replicas too. A tail may then leave out what is merely stored,
-//! and the checker `halting` shows that no rank lacks that in the end.
+//! A provisional checkpoint counts for nothing until its certificate is on k replicas too. What its tails leave out before
+//! then is for the checker `leaning`.
 
 use super::{Common, Fact, Taken, Verdict, ensure, fatal_losses};
-use regrow_protocol::{
-    Basis, CheckpointId, CopyId, Destination, IncarnationId, MachineId, ORIGIN, Rank, Round,
-};
+use regrow_protocol::{Basis, CheckpointId, CopyId, Destination, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Reached = BTreeSet<(MachineId, CopyId)>;
@@ -21,8 +15,6 @@ type Reached = BTreeSet<(MachineId, CopyId)>;
 pub struct Durable {
     /// How much of each source's stream each checkpoint contains, and the disks that it has reached.
     checkpoints: BTreeMap<CheckpointId, (Option<Taken>, Reached)>,
-    /// The provisional checkpoints of each round that has not been committed.
-    provisional: BTreeMap<Round, Vec<CheckpointId>>,
     covered: BTreeMap<(Rank, Destination), u64>,
     /// The ranks whose last checkpoint is durable. They need nothing more from anybody.
     finished: BTreeSet<Destination>,
@@ -32,14 +24,8 @@ pub struct Durable {
 impl Durable {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
-            Fact::Pinned { id, taken } => {
+            Fact::Pinned { id, taken } | Fact::Repinned { id, taken, .. } => {
                 self.checkpoints.insert(id, (taken.cloned(), BTreeSet::new()));
-            }
-            Fact::Repinned { id, taken } => {
-                self.checkpoints.insert(id, (taken.cloned(), BTreeSet::new()));
-                if let Basis::Provisional(round) = id.basis {
-                    self.provisional.entry(round).or_default().push(id);
-                }
             }
             Fact::Stored { vault, copy } => {
                 let id = copy.checkpoint;
@@ -64,16 +50,6 @@ impl Durable {
                     self.cover(id);
                 }
             }
-            Fact::Decided(roster) => {
-                for id in self.provisional.remove(&roster.committed).unwrap_or_default() {
-                    let copies = fatal_losses(self.checkpoints[&id].1.iter().copied());
-                    ensure!(
-                        copies >= common.k(),
-                        "{id:?} was committed when it would have gone with {copies} disks"
-                    );
-                    self.cover(id);
-                }
-            }
             Fact::Printed { rank, to, bytes } => {
                 *self.covered.entry((rank, to)).or_insert(ORIGIN) += bytes.len() as u64;
             }
@@ -81,7 +57,7 @@ impl Durable {
             Fact::Started { incarnation_id, taken, tails, .. } => {
                 tails
                     .iter()
-                    .filter(|tail| !common.scenario.has_own_schedules || tail.receiver().is_none())
+                    .filter(|tail| tail.receiver().is_none())
                     .try_for_each(|tail| self.free(incarnation_id.rank, tail.stream, tail.base.position))?;
                 let Some(taken) = taken.filter(|_| common.is_current(incarnation_id)) else { return Ok(()) };
                 for (source, &freed) in
@@ -99,6 +75,22 @@ impl Durable {
         Ok(())
     }
 
+    /// The rank's checkpoints that have had all their redundancy, and what each contains.
+    pub fn stored(
+        &self,
+        rank: Rank,
+        common: &Common,
+    ) -> impl Iterator<Item = (CheckpointId, Option<&Taken>)> {
+        let first = |rank| CheckpointId { rank, incarnation: 0, number: 0, basis: Basis::Provisional(0) };
+        let own = self.checkpoints.range(first(rank)..first(rank + 1)).rev();
+        let stored = own.filter(|(_, (_, vaults))| fatal_losses(vaults.iter().copied()) >= common.k());
+        stored.map(|(&id, (taken, _))| (id, taken.as_ref()))
+    }
+
+    pub fn covers(&self, rank: Rank, to: Destination, end: u64) -> bool {
+        end <= self.covered.get(&(rank, to)).map_or(ORIGIN, |&end| end) || self.finished.contains(&to)
+    }
+
     fn cover(&mut self, id: CheckpointId) {
         let Some(taken) = &self.checkpoints[&id].0 else {
             self.finished.insert(Destination::Rank(id.rank));
@@ -111,10 +103,9 @@ impl Durable {
     }
 
     fn free(&mut self, rank: Rank, to: Destination, end: u64) -> Verdict {
-        let covered = self.covered.get(&(rank, to)).map_or(ORIGIN, |&end| end);
         ensure!(
-            end <= covered || self.finished.contains(&to),
-            "rank {rank} dropped its bytes for {to:?} up to {end}, durable up to {covered}"
+            self.covers(rank, to, end),
+            "rank {rank} dropped its bytes for {to:?} up to {end}, which are not durable"
         );
         let freed = self.freed.entry(to).or_default().entry(rank).or_default();
         *freed = end.max(*freed);

@@ -15,6 +15,7 @@ mod halting;
 mod history;
 mod hold;
 mod inherited;
+mod leaning;
 mod lease;
 mod losses;
 mod memory;
@@ -113,6 +114,11 @@ pub enum Fact<'a> {
         taken: Option<&'a Taken>,
         tails: &'a [Tail],
     },
+    /// A restarted rank has this of a stream, from its checkpoint and from what its daemon has kept.
+    LogBegins {
+        incarnation_id: IncarnationId,
+        tail: Tail,
+    },
     NewGround(IncarnationId),
     /// Its daemon has been told that its sender log is full.
     LogFilled(IncarnationId),
@@ -188,6 +194,7 @@ pub enum Fact<'a> {
     Repinned {
         id: CheckpointId,
         taken: Option<&'a Taken>,
+        tails: &'a [Tail],
     },
     /// It will never be durable, and the next capture gets its number.
     Discarded(CheckpointId),
@@ -195,6 +202,17 @@ pub enum Fact<'a> {
     Stored {
         vault: MachineId,
         copy: CopyId,
+    },
+    /// The replica has acknowledged the pledge of this incarnation's checkpoint.
+    Pledged {
+        replica: MachineId,
+        incarnation_id: IncarnationId,
+        number: u64,
+    },
+    /// Its daemon sends out a certificate for it.
+    Certifying {
+        incarnation_id: IncarnationId,
+        number: u64,
     },
     /// The replica has acknowledged the certificate of this incarnation's checkpoint.
     Certified {
@@ -313,6 +331,7 @@ pub struct Checkers {
     answer: answer::Answer,
     survivors: survivors::Survivors,
     durable: durable::Durable,
+    leaning: leaning::Leaning,
     halting: halting::Halting,
     progress: progress::Progress,
     output: output::Output,
@@ -351,6 +370,7 @@ impl Checkers {
             answer: Default::default(),
             survivors: Default::default(),
             durable: Default::default(),
+            leaning: Default::default(),
             halting: Default::default(),
             progress: Default::default(),
             output: Default::default(),
@@ -410,6 +430,7 @@ impl Checkers {
             self.inherited.observe(fact, relied, common).map_err(Promise::SavedForGood.broken())?;
             self.redundancy.observe(fact, relied, common).map_err(Promise::RedundancyReturns.broken())?;
             self.durable.observe(fact, common).map_err(Promise::FreedAfterDurable.broken())?;
+            self.leaning.observe(fact, &self.durable, common).map_err(Promise::FreedAfterDurable.broken())?;
         }
         self.check_history(fact).or_else(|violation| self.put_off(violation, fact))?;
         if let Fact::Ended(Some(End { code: 0, .. })) = fact

@@ -6,14 +6,13 @@
 //! While copies are known to be lacking, it must claim fewer losses than there are copies.
 
 use super::{Common, Fact, Survey, Verdict, ensure, fatal_losses};
-use regrow_protocol::{Basis, CheckpointId, CopyId, IncarnationId, MachineId, ORIGIN, Rank, Round};
+use regrow_protocol::{Basis, CheckpointId, CopyId, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Redundancy {
     checkpoints: BTreeMap<IncarnationId, CheckpointId>,
     stored: BTreeMap<(Rank, MachineId), BTreeSet<CopyId>>,
-    committed: BTreeSet<Round>,
     relied: BTreeMap<IncarnationId, u64>,
     acknowledged: BTreeMap<IncarnationId, BTreeMap<MachineId, u64>>,
 }
@@ -53,9 +52,6 @@ impl Redundancy {
                     "the job claims that it can lose {can_lose} machines, with {copies} copies"
                 );
             }
-            Fact::Decided(roster) => {
-                self.committed.insert(roster.committed);
-            }
             Fact::Settled { incarnation_id, members } => {
                 let has_receipts = |member: &&MachineId| {
                     self.acknowledged.get(&incarnation_id).and_then(|loggers| loggers.get(member))
@@ -87,13 +83,10 @@ impl Redundancy {
         common: &Common,
     ) -> usize {
         fatal_losses(copies.filter(|(_, CopyId { checkpoint: id, .. })| {
-            id.rank == least.rank && *id >= least && (self.counts(id) || common.is_certified(*id))
+            id.rank == least.rank
+                && *id >= least
+                && (id.basis == Basis::SelfContained || common.is_certified(*id))
         }))
-    }
-
-    /// Recovery passes over a provisional checkpoint whose round was not committed.
-    fn counts(&self, id: &CheckpointId) -> bool {
-        !matches!(id.basis, Basis::Provisional(round) if !self.committed.contains(&round))
     }
 
     pub fn inspect(&self, survey: &Survey, common: &Common) -> Verdict {

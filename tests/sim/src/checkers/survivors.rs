@@ -1,5 +1,5 @@
 //! Survivors never roll back: a rank is restarted only if it crashed, or its own machine failed or is drained.
-//! With own schedules, a restarted rank may also jump, until it has captured.
+//! A restarted rank may also jump, until it has captured.
 //! One moves by itself only if the job was told to rebalance, only as was planned, and only if its machine is slow, or a failure has made it share one.
 
 use super::{Common, Fact, Verdict, ensure};
@@ -49,6 +49,9 @@ impl Survivors {
             Fact::Crashed(incarnation_id) => drop(self.crashed.insert(incarnation_id)),
             Fact::Pinned { id, .. } if Some(id.rank) != adopting => {
                 self.established.insert(IncarnationId { rank: id.rank, incarnation: id.incarnation });
+            }
+            Fact::Discarded(id) => {
+                self.established.remove(&IncarnationId { rank: id.rank, incarnation: id.incarnation });
             }
             Fact::Jumped(incarnation_id) => {
                 let is_restarting =

@@ -45,7 +45,6 @@ impl Model {
         later(Event::Start, env);
         let ledger = Ledger::new(env.scenario.replicas, env.scenario.protected)
             .carrying(env.scenario.carries())
-            .on_own_schedules(env.scenario.has_own_schedules)
             .storing(env.scenario.copies);
         let ledger = env.scenario.past().iter().fold(ledger, Ledger::going_on_from);
         let unasked = env.has(Bug::MoveUnasked).then_some(regrow_control::USUAL_CALM);

@@ -105,14 +105,11 @@ impl Daemon {
             limits: scenario.limits.clone(),
         };
         let clock = Duration::from_secs(1) + env.rng.up_to(scenario.clock_skew);
-        let scenario_skew = scenario.clock_skew;
         let phase = env.rng.up_to(TICK);
         env.tell(node, phase, Event::Tick);
         let (processes, vault) = (BTreeMap::new(), Vault::default());
-        let mut machine = Machine::new(config);
-        machine.set_calendar(Duration::from_secs(1) + scenario_skew - clock);
         Daemon {
-            machine,
+            machine: Machine::new(config),
             here: DaemonState {
                 id,
                 node,

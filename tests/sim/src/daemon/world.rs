@@ -96,15 +96,28 @@ impl Network for DaemonIo<'_> {
             Message::Gathered { id, part, ref peers } if part.len == body.len() as u64 => {
                 return self.answer_gather(to, id, peers.clone(), body);
             }
-            Message::Taken { by, .. } => self.reach(Moment::Notice, by),
-            Message::Durability(durability::Message::Announce { by, .. }) => self.reach(Moment::Notice, by),
+            Message::Durability(durability::Message::Announce(ref it)) => {
+                self.reach(Moment::Announcement, it.by.rank)
+            }
+            Message::Durability(durability::Message::Pledge { writer, ref pledge })
+                if pledge.is_certified =>
+            {
+                self.env.observe(Fact::Certifying {
+                    incarnation_id: writer.incarnation_id,
+                    number: pledge.number,
+                })
+            }
+            Message::Durability(durability::Message::Pledged { writer, number, is_certified: false }) => {
+                let (replica, incarnation_id) = (self.here.id, writer.incarnation_id);
+                self.env.observe(Fact::Pledged { replica, incarnation_id, number });
+            }
             Message::Durability(durability::Message::Pledged { writer, number, is_certified: true }) => {
                 self.env.observe(Fact::Certified {
                     replica: self.here.id,
                     incarnation_id: writer.incarnation_id,
                     number,
                 });
-                self.reach(Moment::Commit, writer.incarnation_id.rank);
+                self.reach(Moment::Certificate, writer.incarnation_id.rank);
             }
             Message::InVain(wait) => self.reach(Moment::Verdict, wait.source),
             Message::Read { by, .. } => self.reach(Moment::Read, by.rank),
@@ -188,15 +201,16 @@ impl SenderLogs for DaemonIo<'_> {
             (tail.stream, Stream::new(tail.base, bytes.to_vec()))
         });
         let kept = kept.collect();
-        self.here.kept_logs.insert(rank, kept);
+        if !self.env.has(Bug::DropLogAtCrash) {
+            self.here.kept_logs.insert(rank, kept);
+        }
     }
 
     fn prepend_kept(&mut self, rank: Rank, tail: Tail) -> Mark {
-        let Some(kept) = self.here.kept_logs.get(&rank).and_then(|kept| kept.get(&tail.stream)).cloned()
-        else {
-            return tail.base;
-        };
-        let base = hosted(self.here, rank).link.prepend(tail.stream, &kept);
+        let kept = self.here.kept_logs.get(&rank).and_then(|kept| kept.get(&tail.stream)).cloned();
+        let Process { incarnation_id, link, .. } = hosted(self.here, rank);
+        let base = kept.map_or(tail.base, |kept| link.prepend(tail.stream, &kept));
+        self.env.observe(Fact::LogBegins { incarnation_id: *incarnation_id, tail: Tail { base, ..tail } });
         if base != tail.base {
             self.env.count("logs kept through a crash");
         }
@@ -347,6 +361,7 @@ impl Vaults for DaemonIo<'_> {
         self.here.vault.captured.insert(id.rank, checkpoint.clone());
         let earlier = self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint)));
         assert!(earlier.is_none(), "a rank has one pinned checkpoint at most");
+        self.env.count("captures");
         self.reach(Moment::Pin, id.rank);
     }
 
@@ -359,11 +374,9 @@ impl Vaults for DaemonIo<'_> {
             checkpoint.shorten(&self.here.vault.pinned[&id.rank].1.manifest);
         }
         let taken = manifest.exit.is_none().then_some(&checkpoint.taken);
-        self.env.observe(Fact::Repinned { id, taken });
+        self.env.observe(Fact::Repinned { id, taken, tails: &checkpoint.manifest.tails });
         self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint))).expect("it was pinned");
-        if self.env.scenario.has_own_schedules
-            && (Basis::Provisional(2)..Basis::SelfContained).contains(&id.basis)
-        {
+        if (Basis::Provisional(2)..Basis::SelfContained).contains(&id.basis) {
             self.env.count("tails stored for slow receivers alone");
         }
         self.env.count(if is_shortened { "provisional checkpoints" } else { "checkpoints that fell back" });
@@ -374,19 +387,15 @@ impl Vaults for DaemonIo<'_> {
         self.here.vault.captured.remove(&rank);
         let (id, _) = self.here.vault.pinned.remove(&rank).expect("it was pinned");
         self.env.observe(Fact::Discarded(id));
-        let is_provisional = id.basis != Basis::SelfContained;
-        self.env.count(if is_provisional {
-            "provisional checkpoints discarded"
-        } else {
-            "captures discarded"
-        });
+        self.env.count("captures discarded");
         self.reach(Moment::FallBack, rank);
     }
 
     fn unpin(&mut self, rank: Rank) {
         self.here.vault.captured.remove(&rank);
         if self.here.vault.pinned.remove(&rank).is_some_and(|(id, _)| id.basis != Basis::SelfContained) {
-            self.env.count("committed checkpoints");
+            self.env.count("certified checkpoints");
+            self.reach(Moment::Certified, rank);
         }
         self.env.count("durable checkpoints");
         self.reach(Moment::Durable, rank);
@@ -397,6 +406,10 @@ impl Vaults for DaemonIo<'_> {
         let (pinned, checkpoint) = self.here.vault.pinned[&id.rank].clone();
         assert_eq!(pinned, id, "only the pinned checkpoint is deposited");
         self.env.observe(Fact::Deposited(id));
+        let tails = checkpoint.manifest.tails.iter().filter(|tail| tail.receiver().is_some());
+        if tails.map(Tail::bytes).sum::<u64>() > self.env.scenario.limits.longest_tails {
+            self.env.count("deposits with tails that are too long");
+        }
         if copy.share.is_none()
             && self.here.vault.intact().any(|it| it.checkpoint == id && it.share.is_some())
         {
@@ -424,7 +437,7 @@ impl Vaults for DaemonIo<'_> {
 
     fn fetch(&mut self, id: CheckpointId, from: &[Holder]) {
         if id.basis != Basis::SelfContained {
-            self.env.count("committed checkpoints fetched");
+            self.env.count("certified checkpoints fetched");
         }
         self.here.fetch(id, from, Purpose::Restore, self.env);
         self.reach(Moment::Fetch, id.rank);
@@ -466,11 +479,9 @@ impl Consensus for DaemonIo<'_> {
                 self.env.observe(Fact::Settled { incarnation_id, members });
                 self.reach(Moment::Settle, incarnation_id.rank);
             }
-            Proposal::Commit { .. } => {
-                let rank = *self.here.processes.keys().next().expect("the root hosts a rank");
-                self.reach(Moment::Commit, rank);
-            }
+            Proposal::Jump { .. } if self.env.has(Bug::NeverJump) => return,
             Proposal::Jump { incarnation_id, .. } => {
+                self.reach(Moment::Jump, incarnation_id.rank);
                 self.env.observe(Fact::Jumped(incarnation_id));
                 self.env.count("jumps");
             }

@@ -35,6 +35,8 @@ pub enum Fault {
     ResetLinks,
     /// Batches of receipts from some machines are lost for a while, and nothing else is.
     LoseBatches,
+    /// So are their certificates.
+    LoseCertificates,
     DamageCopies,
     FillDisks,
     SlowDisks,
@@ -68,11 +70,13 @@ pub enum Moment {
     // The stages of a checkpoint.
     Capture,
     Pin,
-    Notice,
+    Announcement,
     Shorten,
     Deposit,
     Stored,
-    Commit,
+    Certificate,
+    /// A checkpoint that leans has become durable.
+    Certified,
     FallBack,
     Durable,
     // The stages of a recovery, and of the repair after it.
@@ -81,6 +85,7 @@ pub enum Moment {
     Fetch,
     Read,
     Restart,
+    Jump,
     CatchUp,
     Await,
     Verdict,
@@ -117,6 +122,7 @@ impl Fault {
             Fault::FailStart => "fault: rank could not start",
             Fault::ResetLinks => "fault: links reset",
             Fault::LoseBatches => "fault: batches of receipts lost",
+            Fault::LoseCertificates => "fault: certificates lost",
             Fault::DamageCopies => "fault: copies damaged",
             Fault::FillDisks => "fault: disks full",
             Fault::SlowDisks => "fault: disks slow",
@@ -164,7 +170,21 @@ const SURVIVABLE: [Fault; 26] = {
 
 const IN_ANY_RUN: [Moment; 13] = {
     use Moment::*;
-    [Launch, Ship, Lease, Exit, Capture, Pin, Notice, Shorten, Deposit, Stored, Commit, FallBack, Durable]
+    [
+        Launch,
+        Ship,
+        Lease,
+        Exit,
+        Capture,
+        Pin,
+        Announcement,
+        Shorten,
+        Deposit,
+        Stored,
+        Certificate,
+        FallBack,
+        Durable,
+    ]
 };
 
 const AFTER_A_FAULT: [Moment; 10] = {
@@ -246,13 +266,34 @@ pub(crate) fn among_shares(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
     use Fault::*;
     let (disks, losses) =
         ([DamageCopies, DamageCopies, SlowDisks, FillDisks], [LoseMachines, LoseRack, CrashAnyRank, Pause]);
-    let storing = [Moment::Deposit, Moment::Stored, Moment::Commit, Moment::FallBack, Moment::Durable];
+    let storing = [Moment::Deposit, Moment::Stored, Moment::Certificate, Moment::FallBack, Moment::Durable];
     let repairing = [Moment::Seal, Moment::Fetch, Moment::Restart, Moment::Forward, Moment::Settle];
     let last = rng.pick(&[disks, losses]);
     let stages = [(storing, disks), (storing, losses), (repairing, last)].into_iter().skip(rng.below(2));
     stages
         .map(|(moments, kinds)| (Trigger::At(rng.pick(&moments), rng.scale(1, 8) - 1), rng.pick(&kinds)))
         .collect()
+}
+
+/// Some checkpoints become durable while those that they lean on cannot, both kinds of rank are restarted, and more befalls the jumps.
+pub(crate) fn towards_jumps(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
+    use Fault::*;
+    let mut faults = vec![
+        (Trigger::At(Moment::Shorten, rng.below(4)), LoseCertificates),
+        (
+            Trigger::At(Moment::Certified, 0),
+            rng.pick(&[LoseMachines, LoseMachines, LoseMachines, LoseRack, CrashMany]),
+        ),
+        (Trigger::After(rng.millis(1, 20)), rng.pick(&[CrashMany, CrashMany, LoseMachines])),
+    ];
+    let moments = [Moment::Jump, Moment::Jump, Moment::Restart, Moment::Pin, Moment::Settle];
+    for _ in 0..rng.below(4) {
+        let when =
+            if rng.one_in(4) { Trigger::Repaired } else { Trigger::At(rng.pick(&moments), rng.below(2)) };
+        let kinds = [LoseMachines, CrashAnyRank, CrashMany, rng.pick(&SURVIVABLE)];
+        faults.push((when, rng.pick(&kinds)));
+    }
+    faults
 }
 
 /// One loss after another, each as soon as the job claims that it can take it.

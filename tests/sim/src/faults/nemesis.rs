@@ -181,6 +181,13 @@ impl Sim {
                     .iter()
                     .for_each(|&it| self.env.network.sites[it].loses_batches_until = self.env.now + lasts);
             }
+            Fault::LoseCertificates => {
+                // The machines that are spared go on to make checkpoints durable.
+                victims.drain(..self.env.rng.between(1, victims.len().div_ceil(2)));
+                let until = self.env.now + timeout + lasts;
+                self.nemesis.mended = self.nemesis.mended.max(until);
+                victims.iter().for_each(|&it| self.env.network.sites[it].loses_certificates_until = until);
+            }
             Fault::DamageCopies => {
                 victims.retain(|&victim| self.daemons[victim].here.damage(|_| true, &mut self.env))
             }

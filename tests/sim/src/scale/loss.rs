@@ -13,7 +13,7 @@ pub enum Loss {
     Rack,
     /// The rack of the machine that leads the consensus group
     LeadersRack,
-    /// The rack of the machine at the root of the rounds' tree
+    /// The rack of the machine at the root of the sweeps' tree
     RootsRack,
     /// A rack, and as soon as that is known, a machine that has been given some of its ranks
     RackThenOne,

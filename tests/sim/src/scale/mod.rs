@@ -56,9 +56,6 @@ pub struct Trial {
     /// Store checkpoints as shares, rather than as whole copies
     #[arg(long)]
     pub shares: bool,
-    /// Let ranks checkpoint on their own schedules, in place of rounds
-    #[arg(long)]
-    pub own_schedules: bool,
     /// How fast a machine sends checkpoints, and receives them
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
     pub link_mib_s: u64,
@@ -148,10 +145,9 @@ impl Trial {
             copies: if self.shares { Copies::Coded } else { Copies::Whole },
             lanes: (self.readings > 0).then_some(LaneSettings::STEADY),
             carrying: CarrySettings::roomy(Mode::Carry),
-            // Real tails are long, and then each round is committed.
+            // Real tails are long, and then checkpoints lean.
             limits: Limits { short_tails: 0, ..Limits::default() },
             checkpoint_every: CHECKPOINT_EVERY,
-            has_own_schedules: self.own_schedules,
             failure_timeout: Duration::from_secs(3),
             wait_for_machines: Duration::from_secs(60),
             latency: Duration::from_micros(400),

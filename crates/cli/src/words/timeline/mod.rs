@@ -10,7 +10,7 @@ mod summary;
 pub use failure::{Failure, Outcome};
 pub use leg::Leg;
 
-use regrow_control::{Event, What};
+use regrow_control::{Event, JUMPS, What};
 use regrow_protocol::Rank;
 use regrow_protocol::roster::{Archived, End, Stop, StoppedBy};
 use std::collections::BTreeSet;
@@ -187,6 +187,12 @@ impl Timeline {
                 failure.machines.insert(machine.clone(), rack.clone());
                 failure.losses += 1;
                 self.count_machines(at, -1);
+            }
+            What::RankRestarted { rank, reason, .. }
+                if reason.starts_with(JUMPS) && !self.failures.is_empty() =>
+            {
+                self.extend_failure(at).ranks.insert(*rank);
+                self.replaying.insert(*rank);
             }
             What::RankRestarted { rank, reason, .. } => {
                 let (was_killed, was_asked) =
@@ -372,6 +378,17 @@ mod tests {
         let [failure] = &timeline.failures[..] else { panic!("{timeline:?}") };
         assert_eq!((failure.phases(), failure.outcome), ([3000, 1000, 2000], Outcome::Survived));
         assert_eq!((failure.title(), timeline.ran_ms()), ("m1 lost".into(), 30_000));
+    }
+
+    #[test]
+    fn a_jump_is_part_of_its_recovery_even_if_the_rank_had_caught_up() {
+        let (machine, reason) = ("m9".into(), format!("{JUMPS} 2"));
+        let mut story = Story::start(8);
+        story.wait(10_000).lose(1..2).wait(1000).catch_up(8..16).wait(100);
+        story.tell(What::RankRestarted { rank: 8, incarnation: 2, machine, reason }).wait(900).catch_up(8..9);
+        let timeline = Timeline::of(&story.events, Present::Unknown);
+        let told = Vec::from_iter(timeline.failures.iter().map(|it| (it.title(), it.lost_ms())));
+        assert_eq!(told, [("m1 lost".into(), 5000)]);
     }
 
     #[test]

@@ -49,6 +49,7 @@ impl Cluster {
                             Proposal::Settled { incarnation_id, set: placement.sets.last().unwrap().version },
                         );
                         control.propose(now, Proposal::CaughtUp { incarnation_id });
+                        control.propose(now, Proposal::Repaired { incarnation_id });
                     }
                     if let Some(order) = slot.id.and_then(|id| slot.view.roster.prepares_for(id))
                         && Some(placement.machine) == slot.id

@@ -230,7 +230,7 @@ impl Job {
     }
 
     fn checkpoint(&mut self, is_chosen: impl Fn(Rank) -> bool) {
-        // A capture that nobody has asked for is no part of a round, and keeps its whole tails.
+        // A capture that nobody has asked for is for no call, and keeps its whole tails.
         let free = self.world.hosted.values_mut().filter(|it| it.pinned.is_none());
         free.filter(|it| is_chosen(it.incarnation_id.rank)).for_each(|it| it.is_capture_wanted = true);
         self.pass(Duration::from_millis(100));

@@ -166,6 +166,12 @@ impl CheckpointReplicator {
         true
     }
 
+    /// How long the deposit that is under way may take, if none has been timed.
+    pub fn longest_first_deposit(&self) -> Duration {
+        let untimed = self.latest().filter(|_| self.took.is_none());
+        untimed.map_or(Duration::ZERO, |(_, manifest)| Duration::from_secs(manifest.bytes() / MODEST_RATE))
+    }
+
     fn patience(&self, stored: &Stored) -> Duration {
         let untimed = Duration::from_secs(stored.manifest.bytes() / MODEST_RATE);
         let Form::Coded(code) = &stored.form else {

@@ -6,7 +6,7 @@ use super::{CheckpointReplicator, DurableCheckpoint};
 use crate::durability::{self, Certificate, Pledge};
 use crate::machine::{Context, Manifest, Peer, World};
 use crate::message::{Message, Writer};
-use crate::{Basis, MachineId, Time};
+use crate::{Basis, CheckpointId, MachineId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -29,15 +29,22 @@ impl Pledging {
 impl CheckpointReplicator {
     /// Gives the checkpoint that is held the tails of `short`.
     pub fn lean(&mut self, short: Manifest, cx: &mut Context<impl World>) {
-        let (id, _) = self.latest().expect("one is held");
-        let pledge = Pledge {
-            number: id.number,
-            incarnation: id.incarnation,
-            is_certified: false,
-            taken: short.taken_ends(),
-        };
-        self.pledging = Some(Box::new(Pledging { pledge, saved_on: BTreeSet::new(), sent: None }));
-        self.shorten(1, short, cx);
+        let latest = self.latest.as_mut().filter(|latest| latest.stage == Stage::Held).expect("one is held");
+        latest.id.basis = Basis::Provisional(1);
+        latest.whole = Some(std::mem::replace(&mut latest.manifest, short.into()));
+        cx.world.repin(latest.id, &latest.manifest);
+        self.pledging = None;
+    }
+
+    /// Begins to save the pledge of a checkpoint that is stored, unless it has.
+    pub fn pledge(&mut self) {
+        if let Some((CheckpointId { number, incarnation, .. }, manifest)) = self.latest()
+            && self.is_stored()
+            && self.pledging.is_none()
+        {
+            let pledge = Pledge { number, incarnation, is_certified: false, taken: manifest.taken_ends() };
+            self.pledging = Some(Box::new(Pledging { pledge, saved_on: BTreeSet::new(), sent: None }));
+        }
     }
 
     /// Stores the leaning checkpoint again with some longer tails, as its next revision.
@@ -48,7 +55,7 @@ impl CheckpointReplicator {
     }
 
     pub fn is_stored_and_pledged(&self, k: usize) -> bool {
-        self.uncommitted_since().is_some() && self.pledging().is_some_and(|it| it.saved_on.len() >= k)
+        self.is_stored() && self.pledging().is_some_and(|it| it.saved_on.len() >= k)
     }
 
     pub fn certify(&mut self, _: Certificate) {
@@ -70,8 +77,7 @@ impl CheckpointReplicator {
     pub fn poll_pledge(&mut self, cx: &mut Context<impl World>) -> Option<DurableCheckpoint> {
         let k = cx.config.replicas;
         self.pledging()?;
-        // A successor will wait until it has taken as much, so the receipts must be saved first.
-        let latest = self.latest.as_ref().filter(|latest| latest.stage != Stage::Held)?;
+        let latest = self.latest.as_ref()?;
         let Pledging { pledge, saved_on, sent } = self.pledging.as_deref_mut()?;
         if saved_on.len() < k && sent.is_none_or(|sent| cx.now >= sent + REMINDER) {
             *sent = Some(cx.now);
@@ -87,11 +93,14 @@ impl CheckpointReplicator {
 
     /// Whether recovery could not yet start from the latest checkpoint with only the current set.
     pub(super) fn lacks_certificate(&self, k: usize) -> bool {
-        self.pledging().is_some_and(|it| !it.pledge.is_certified || it.saved_on.len() < k)
+        self.leans() && self.pledging().is_none_or(|it| !it.pledge.is_certified || it.saved_on.len() < k)
+    }
+
+    fn leans(&self) -> bool {
+        self.latest().is_some_and(|(id, _)| id.basis != Basis::SelfContained)
     }
 
     fn pledging(&self) -> Option<&Pledging> {
-        let leans = || self.latest().is_some_and(|(id, _)| id.basis != Basis::SelfContained);
-        self.pledging.as_deref().filter(|_| leans())
+        self.pledging.as_deref().filter(|_| self.leans())
     }
 }

@@ -17,9 +17,7 @@ pub enum Stage {
         since: Time,
     },
     /// It is provisional, and has all its redundancy.
-    Uncommitted {
-        since: Time,
-    },
+    Uncertified,
     Durable,
 }
 
@@ -57,8 +55,6 @@ pub struct Stored {
     pub manifest: Arc<Manifest>,
     /// The same capture with its whole tails, while it is provisional.
     pub whole: Option<Arc<Manifest>>,
-    /// It has been provisional, and is now stored with its whole tails.
-    pub has_fallen_back: bool,
     pub stage: Stage,
     pub form: Form,
     /// The members of the current set that have some of it.
@@ -77,7 +73,6 @@ impl Stored {
             id,
             manifest: Arc::new(manifest),
             whole: None,
-            has_fallen_back: false,
             stage: Stage::Held,
             form: Form::Undecided,
             holders: Holdings::new(),

@@ -11,13 +11,12 @@
 //! the others run on until those have captured.
 
 use super::checkpoints::AWAY_AFTER;
-use super::heavy_tails::has_new_sets;
 use super::{Held, HostedRank, Stage};
+use crate::Time;
 use crate::machine::archiving::{Task, give_up};
 use crate::machine::{Context, World};
 use crate::message::Pressure;
 use crate::roster::Phase;
-use crate::{Round, Time};
 use std::time::Duration;
 
 /// A rank that has not captured after this long is isolated.
@@ -71,17 +70,15 @@ impl HostedRank {
         match (self.cut.progress, self.cut.archive) {
             _ if self.cut.has_missed => return false,
             (Progress::Unprepared, _) if self.recovering || self.is_withholding() || self.heir.owes() => {}
-            (Progress::Unprepared, _) if self.has_heavy_tails(cx) && has_new_sets(cx.roster) => {}
             (Progress::Unprepared, _) if is_last(cx) && self.is_away(cx) => {
                 (self.cut.progress, self.cut.due_since) = (Progress::Due, cx.now);
             }
-            // It will soon have captured, or be away.
-            (Progress::Unprepared, _) if is_last(cx) && self.schedule.is_capturing => {}
-            // The cut gives the open round up, and a capture that was meant for that would keep its whole tails.
-            (Progress::Unprepared, _) if !self.checkpoint_replicator.is_busy() && !self.is_joining() => {
-                self.cut.progress = Progress::Prepared;
+            // It will soon have captured, or be away. A checkpoint that is under way at the cut would keep the others held.
+            (Progress::Unprepared, _)
+                if self.schedule.is_capturing && !self.is_away(cx) || self.is_joining(cx) => {}
+            (Progress::Unprepared, _) if !self.checkpoint_replicator.is_busy() => {
+                (self.cut.progress, self.schedule.is_called) = (Progress::Prepared, false);
             }
-            // It has exited, or was not free when the cut's round was called.
             (Progress::Due | Progress::Isolated, Some(archive)) => {
                 self.checkpoint_alone(cx);
                 self.isolate_if_late(archive, cx);
@@ -154,10 +151,16 @@ impl HostedRank {
         self.cut.has_missed |= self.is_isolated();
     }
 
-    /// The cut's captures take part in the cut's round alone, and no others do. Otherwise a capture from after the cut
-    /// could shorten a tail in the archive.
-    pub(super) fn may_join(&self, round: Round, cx: &Context<impl World>) -> bool {
-        self.cut.archive.is_none() || self.is_due_for_cut() == (round == cx.roster.archives.round)
+    /// Whether all ranks have been told to capture for the archive.
+    pub(super) fn is_cutting(&self, cx: &Context<impl World>) -> bool {
+        cx.roster.archives.attempt.is_some_and(|attempt| attempt.phase >= Phase::Cutting)
+    }
+
+    /// Whether a sender that has captured for this archive should wait for this rank to. Only `heavy` tails wait for long.
+    pub(super) fn has_yet_to_capture_for(&self, archive: u64, is_heavy: bool) -> bool {
+        self.cut.archive == Some(archive)
+            && self.cut.progress < Progress::Captured
+            && (is_heavy || !self.is_isolated())
     }
 
     pub fn handle_copy(&mut self, archive: u64, is_written: bool) {
@@ -178,19 +181,17 @@ impl HostedRank {
         }
     }
 
-    pub(super) fn is_due_for_cut(&self) -> bool {
-        matches!(self.cut.progress, Progress::Due | Progress::Isolated)
-    }
-
-    /// The archive that the capture which has just been pinned is for.
+    /// The archive that the pinned capture is for.
     pub(super) fn cut_of_capture(&self) -> Option<u64> {
         self.cut.archive.filter(|_| self.cut.progress == Progress::Captured)
     }
 
     pub(super) fn is_kept_from_capturing(&self) -> bool {
-        // A sender that is stopped for want of this checkpoint may be the one that all are waiting for.
+        // A sender that is stopped for want of this checkpoint, or has heavy tails, may be the one that all are waiting for.
         self.has_cut_to_keep()
-            || self.cut.progress == Progress::Prepared && self.schedule.need < Pressure::Full
+            || self.cut.progress == Progress::Prepared
+                && self.schedule.need < Pressure::Full
+                && !self.schedule.is_called
     }
 
     pub(super) fn has_cut_to_keep(&self) -> bool {
@@ -224,7 +225,7 @@ impl HostedRank {
     }
 
     /// Queues the pinned checkpoint. One that was captured at a cut does not wait for the other ranks.
-    pub(super) fn hold_checkpoint(&mut self) {
+    pub(super) fn hold_checkpoint(&mut self, cx: &mut Context<impl World>) {
         // An isolated rank's place in the queue is from before its capture, which may depend on later receipts.
         let is_at_cut = self.cut.progress == Progress::Captured && !self.cut.was_isolated;
         let cut = self.cut.archive.filter(|_| is_at_cut).map(Held::Cut);
@@ -232,6 +233,7 @@ impl HostedRank {
             Some(at) => self.held.insert(at, (self.held[at].0, Held::Checkpoint)),
             None => self.hold(Held::Checkpoint),
         }
+        self.flush(cx);
     }
 }
 

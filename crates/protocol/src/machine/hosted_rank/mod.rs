@@ -1,19 +1,19 @@
 //! One incarnation of a rank on this machine, from its start to the end of the job.
 
 mod aborting;
+mod calling;
 mod carrying;
 mod checkpoints;
 mod cut;
 mod ending;
-mod heavy_tails;
 mod holding;
 mod lanes;
 mod leaning;
 mod moving;
 mod output;
 mod overflowing;
+mod patience;
 mod repairing;
-mod round;
 mod withholding;
 
 pub use checkpoints::NO_ROOM;
@@ -39,12 +39,11 @@ use crate::{Basis, CheckpointId, Destination, IncarnationId, Mark, ORIGIN, Time}
 use checkpoints::Schedule;
 use cut::Cut;
 use ending::{Lag, Stage};
-use heavy_tails::WaitForRound;
 use holding::{Held, Needed};
 use leaning::Leaning;
 use moving::Moving;
+use patience::Avoidance;
 use repairing::Repairing;
-use round::Part;
 use std::collections::VecDeque;
 use std::ops::Range;
 use withholding::Withholding;
@@ -91,12 +90,13 @@ pub struct HostedRank {
     wait_for_probe: WaitForProbe,
     overtaking: Overtaking,
     schedule: Schedule,
-    part: Part,
-    wait_for_round: WaitForRound,
-    /// These three are for a job with own schedules. The last is `None` unless the rank is unrepaired.
+    avoidance: Avoidance,
     leaning: Box<Leaning>,
     heir: Box<Heir>,
+    /// `None` unless the rank is unrepaired.
     repairing: Option<Repairing>,
+    /// The roster's layout when the streams were last looked over.
+    layout: u64,
     cut: Cut,
     moving: Moving,
     deliveries: u64,
@@ -188,8 +188,8 @@ impl HostedRank {
             wait_for_probe: WaitForProbe::default(),
             overtaking: Overtaking::default(),
             schedule: Schedule::new(cx.now),
-            part: Part::default(),
-            wait_for_round: WaitForRound::default(),
+            avoidance: Avoidance::default(),
+            layout: 0,
             leaning: Box::default(),
             heir: Box::new(heir),
             repairing: cx
@@ -277,7 +277,6 @@ impl HostedRank {
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
-        let is_new_round = self.follow_rounds(cx);
         self.follow_archives(cx);
         let sets = &cx.roster.placement(self.incarnation_id.rank).expect("a hosted rank is placed").sets;
         if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
@@ -286,8 +285,8 @@ impl HostedRank {
             self.receipt_replicator.move_to(set, cx.config.replicas);
             self.checkpoint_replicator.move_to(set);
         }
-        // Every restart ends the round. The many changes that follow one are not worth a look at each stream.
-        if is_new_round {
+        // The many changes that follow a restart are not worth a look at each stream.
+        if std::mem::replace(&mut self.layout, cx.roster.layout) != cx.roster.layout {
             self.log.handle_roster(cx);
             self.incoming.handle_roster(cx);
             self.note_sources(cx);
@@ -321,11 +320,9 @@ impl HostedRank {
             (Message::StreamStatus(stream_status), _) => {
                 let is_needed = self.incoming.handle_stream_status(peer, stream_status, cx);
                 if is_needed {
-                    self.need_checkpoint(stream_status.pressure, cx);
+                    self.need_checkpoint(stream_status.pressure);
                 }
-                if cx.roster.has_own_schedules() {
-                    self.check_floor(peer, stream_status, cx);
-                }
+                self.check_floor(peer, stream_status, cx);
             }
             (Message::Ack(ack), _) if ack.of == self.incarnation_id => {
                 if let Destination::Rank(receiver) = ack.by {
@@ -378,8 +375,6 @@ impl HostedRank {
                 self.checkpoint_replicator.note_recount(from, *writer, *recount);
                 self.handle_holding(from, *writer, copies, cx);
             }
-            (&Message::Taken { by, round, mark, .. }, _) => self.handle_taken(by, round, mark, cx),
-            (&Message::AskTaken { by, round, .. }, _) => self.handle_question(by, round, cx),
             _ => {}
         }
     }
@@ -424,7 +419,7 @@ impl HostedRank {
             RankEvent::Judged(verdict) => self.verdict = verdict,
             RankEvent::WantsCheckpoint => {
                 // The rank waits for it, so the need must outlast whatever is in the way now.
-                self.need_checkpoint(crate::message::Pressure::Filling, cx);
+                self.need_checkpoint(crate::message::Pressure::Filling);
                 if !self.has_heavy_tails(cx) {
                     self.checkpoint_alone(cx);
                 }

@@ -31,7 +31,7 @@ enum Step {
     /// It runs on while another rank here is away, since it would be held until that has captured. So it does while
     /// any is in replay: a partner of that may be waiting for its lease, and can be captured only afterwards.
     Waiting,
-    /// A round comes first, while the rank runs on, so that its last checkpoint has short tails.
+    /// It calls its neighbours to a checkpoint first, while it runs on, so that its last checkpoint has short tails.
     Trimming { is_captured: bool },
     /// The next capture is the last.
     Capturing,
@@ -47,12 +47,6 @@ impl Moving {
     /// Whether the capture that is pinned, or is about to be, is the last here.
     pub fn needs_capture(&self) -> bool {
         matches!(self.step, Step::Capturing | Step::Held { .. })
-    }
-
-    pub fn note_discard(&mut self) {
-        if let Step::Trimming { is_captured } = &mut self.step {
-            *is_captured = false;
-        }
     }
 
     /// Gives the event back, unless it has to wait. Drivers pass on few that do, as a held rank is congested.
@@ -167,14 +161,14 @@ impl HostedRank {
             step if has_last => *step = Step::Held { aside: Vec::new(), reported: None },
             Step::Waiting => {}
             Step::Trimming { is_captured: false } if self.stage == Stage::Running => {
-                self.need_checkpoint(Pressure::Filling, cx);
+                self.need_checkpoint(Pressure::Filling);
             }
             Step::Trimming { .. } | Step::Capturing if self.checkpoint_replicator.is_busy() => {}
             Step::Trimming { is_captured }
                 if self.log.received_backlog() > cx.config.limits.longest_tails =>
             {
                 *is_captured = false;
-                self.need_checkpoint(Pressure::Filling, cx);
+                self.need_checkpoint(Pressure::Filling);
             }
             step @ (Step::Trimming { .. } | Step::Capturing) => {
                 *step = Step::Capturing;

@@ -1,4 +1,4 @@
-//! A restarted rank in a job with [own schedules](crate::durability): it jumps if it must, and reports when it is repaired.
+//! A restarted rank's part in [durability](crate::durability): it jumps if it must, and reports when it is repaired.
 
 use super::{HostedRank, Stage};
 use crate::durability::{Heir, Pledge, Remedy};
@@ -27,12 +27,13 @@ pub fn inherit(
     pledge: Option<Pledge>,
     cx: &mut Context<impl World>,
 ) -> (Heir, Vec<Tail>) {
-    if !cx.roster.has_own_schedules() {
-        return (Heir::default(), tails.to_vec());
-    }
     let floors = tails.iter().filter_map(|tail| Some((tail.receiver()?, tail.base.position)));
     let longer = tails.iter().map(|&tail| Tail { base: cx.world.prepend_kept(rank, tail), ..tail });
-    (Heir::new(number, floors.collect(), pledge), longer.collect())
+    let (longer, heir) = (longer.collect(), Heir::new(number, floors.collect(), pledge));
+    if !heir.owes() {
+        cx.world.keep_log(rank, &[]);
+    }
+    (heir, longer)
 }
 
 impl HostedRank {
@@ -83,8 +84,17 @@ impl HostedRank {
     /// Call before it is stopped, if its successor is on this machine.
     pub fn keep_log(&self, cx: &mut Context<impl World>) {
         // What was kept for this incarnation reaches further, and a jump would need it.
-        if !self.heir.owes() {
-            cx.world.keep_log(self.incarnation_id.rank, &self.log.tails());
+        if self.heir.owes() {
+            return;
         }
+        // Until a checkpoint is durable, the successor may start from any revision of it, or from the one before.
+        let is_durable = !self.checkpoint_replicator.is_busy();
+        let tails = self.checkpoint_replicator.latest().map_or(&[][..], |(_, manifest)| &manifest.tails);
+        let left_out = tails.iter().filter(|tail| tail.receiver().is_some()).map(|tail| Tail {
+            end: if is_durable { tail.base.position } else { tail.end },
+            ..self.log.tail(tail.stream)
+        });
+        let left_out = Vec::from_iter(left_out.filter(|part| part.end > part.base.position));
+        cx.world.keep_log(self.incarnation_id.rank, &left_out);
     }
 }

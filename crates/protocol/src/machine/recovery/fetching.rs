@@ -115,8 +115,8 @@ impl Recovery {
             return None;
         }
         let claimed = self.answers.values().flat_map(|answer| &answer.copies).map(|copy| copy.checkpoint);
-        let jump = cx.roster.repairs.as_ref().map(|repairs| repairs.jump_of(self.incarnation_id.rank));
-        let claimed = claimed.filter(|&id| jump.is_none_or(|jump| may_start_from(id, self.pledge(), jump)));
+        let jump = cx.roster.repairs.jump_of(self.incarnation_id.rank);
+        let claimed = claimed.filter(|&id| may_start_from(id, self.pledge(), jump));
         for id in BTreeSet::from_iter(claimed).into_iter().rev() {
             let usable = self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
             let holders = Vec::from_iter(usable.flat_map(|(&machine, answer)| {
@@ -144,7 +144,7 @@ impl Recovery {
     }
 
     fn must_jump(&self, cx: &Context<impl World>) -> bool {
-        cx.roster.repairs.as_ref().is_some_and(|repairs| repairs.jump_of(self.incarnation_id.rank) > 0)
+        cx.roster.repairs.jump_of(self.incarnation_id.rank) > 0
     }
 
     /// One whole copy or all the shares, if that asks anybody who is not being asked already.
