@@ -58,7 +58,7 @@ Three details are easy to get wrong:
 
 ## Checkpoints
 
-    cargo run --release -p regrow-vault --example transfer_rate -- DIRECTORY
+    git checkout f203bcb8 && cargo run --release -p regrow-vault --example transfer_rate -- DIRECTORY
 
 Four checkpoints of 256 MiB go at once over loopback to a vault on ext4, and are synced. Then one is
 fetched back. Three runs each on the same machine, whose disk was in other use, in MiB/s:

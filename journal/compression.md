@@ -57,7 +57,7 @@ CPU seconds for each GiB of checkpoint, before and after, with three vaults in o
 | coast | 1.80, 2.32 | 1.18, 1.27 | 0.07, 1.01 |
 | Veros | 1.51, 2.56 | 1.27, 1.54 | 0.08, 1.15 |
 
-    cargo run --release -p regrow-vault --example checkpoint_cost -- /dev/shm FILE...
+    git checkout f203bcb8 && cargo run --release -p regrow-vault --example checkpoint_cost -- /dev/shm FILE...
 
 Moving fewer bytes pays for much of the compressing. **A rank that restarts on its own machine loses about 0.2 s for 256 MiB,** because one thread expands its copy into
 a new file. Over a link of 330 MB/s, a fetch saves 1.0 to 2.2 s a GiB, and at 46 MB/s seven times that (calculated).

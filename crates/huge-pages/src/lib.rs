@@ -1,4 +1,4 @@
-//! Huge pages for files that live in memory: sender logs, staging, and the copies of a store on tmpfs.
+//! Huge pages for files that live in memory: sender logs, staging, and fetched checkpoints.
 //!
 //! With small pages, most of the cost of such a file is the kernel's bookkeeping for each. Few machines
 //! give tmpfs huge pages unasked, but since Linux 6.1 a process may ask, with `MADV_COLLAPSE`.

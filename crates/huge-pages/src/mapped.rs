@@ -1,4 +1,4 @@
-//! A file in memory, mapped so that it can be given huge pages and written through them.
+//! A file in memory, mapped so that it can be given huge pages.
 
 use crate::{Allowance, HUGE};
 use rustix::fs::{FallocateFlags, fallocate};
@@ -14,8 +14,6 @@ pub struct Mapped<'a> {
     len: u64,
     /// A huge page longer than `len`, so that an aligned place lies within it.
     reservation: *mut u8,
-    /// The page that `prepare` last succeeded for.
-    prepared: Option<u64>,
     allowance: Allowance,
 }
 
@@ -27,13 +25,7 @@ impl<'a> Mapped<'a> {
         let reservation = unsafe {
             mmap_anonymous(null_mut(), (len + HUGE) as usize, ProtFlags::empty(), MapFlags::PRIVATE)?
         };
-        let mapped = Mapped {
-            file,
-            len,
-            reservation: reservation.cast(),
-            prepared: None,
-            allowance: Allowance::default(),
-        };
+        let mapped = Mapped { file, len, reservation: reservation.cast(), allowance: Allowance::default() };
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: this replaces only a part of the reservation.
         unsafe { mmap(mapped.address(0).cast(), len as usize, access, flags, file, 0)? };
@@ -53,27 +45,21 @@ impl<'a> Mapped<'a> {
         is_huge
     }
 
+    /// Backs `range` with huge pages, or else with small ones.
+    pub fn back(&mut self, range: Range<u64>) {
+        if !self.make_huge(range.clone()) {
+            for page in (range.start..range.end.min(self.len)).step_by(HUGE as usize) {
+                if self.reach_past(page) {
+                    // Read faults map many pages at a time.
+                    self.advise(page..page + HUGE, libc::MADV_POPULATE_READ);
+                }
+            }
+        }
+    }
+
     /// Makes the file reach the end of the huge page at `offset`, with at least one small page in it.
-    pub fn reach_past(&self, offset: u64) -> bool {
+    fn reach_past(&self, offset: u64) -> bool {
         fallocate(self.file, FallocateFlags::empty(), offset + HUGE - 1, 1).is_ok()
-    }
-
-    /// Makes sure that the page at `offset` exists, whole or in small ones, so that writing cannot fault.
-    pub fn prepare(&mut self, offset: u64) {
-        // Read faults map many pages at a time, and map those of such a file writable.
-        self.prepared = (offset < self.len && self.advise(offset..offset + HUGE, libc::MADV_POPULATE_READ))
-            .then_some(offset);
-    }
-
-    /// Lends bytes of the prepared page, to be filled.
-    pub fn place(&mut self, offset: u64, len: usize) -> Option<&mut [u8]> {
-        // SAFETY: they are mapped, and nothing else refers to them while `self` is borrowed.
-        self.is_prepared(offset, len)
-            .then(|| unsafe { std::slice::from_raw_parts_mut(self.address(offset), len) })
-    }
-
-    fn is_prepared(&self, offset: u64, len: usize) -> bool {
-        self.prepared.is_some_and(|page| page <= offset && offset + len as u64 <= page + HUGE)
     }
 
     fn address(&self, offset: u64) -> *mut u8 {

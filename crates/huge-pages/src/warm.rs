@@ -13,14 +13,7 @@ pub fn warm(file: BorrowedFd, len: u64, is_wanted: impl Fn() -> bool) -> io::Res
         if size()? != offset || !is_wanted() {
             break;
         }
-        let range = offset..len.next_multiple_of(HUGE).min(offset + BATCH);
-        if !mapped.make_huge(range.clone()) {
-            for page in range.step_by(HUGE as usize) {
-                if mapped.reach_past(page) {
-                    mapped.prepare(page);
-                }
-            }
-        }
+        mapped.back(offset..len.next_multiple_of(HUGE).min(offset + BATCH));
     }
     Ok(())
 }

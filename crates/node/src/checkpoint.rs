@@ -11,28 +11,31 @@ use crate::staging::Image;
 use regrow_huge_pages::{BATCH, Mapped};
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
-use regrow_vault::{Checksums, Source, Stretch, with_patience};
+use regrow_vault::{Checksums, Source, with_patience};
+use rustix::fs::{SealFlags, fcntl_get_seals};
 use std::fs::File;
-use std::io;
-use std::ops::Range;
-use std::os::fd::AsFd;
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const ALIGNMENT: usize = 4096;
 const MAX_MANIFEST: u64 = 64 << 20;
+/// By how many bytes the description of a tail may be longer in a revision, whose positions are greater.
+const GROWTH_OF_TAIL: usize = 24;
 /// How much of an image is read at once.
 const CHUNK: u64 = 1 << 20;
+
+static CAPTURES: AtomicU64 = AtomicU64::new(0);
 
 /// A checkpoint that is being deposited.
 pub struct Pinned {
     bytes: Extents,
-    /// The bytes before the image.
-    head_len: u64,
-    /// The file that most of them are in, and where it lies among them.
-    bulk: (Arc<LargeFile>, Range<u64>),
+    /// How many of its first bytes are sure to be in memory.
+    in_memory: u64,
+    place: regrow_vault::Capture,
     tails: Vec<regrow_vault::Tail>,
     /// `None` for one that was fetched.
     capture: Option<Arc<Capture>>,
@@ -45,15 +48,20 @@ pub struct Pinned {
 
 /// A rank's image, and the whole tails that its log had then.
 struct Capture {
+    id: u64,
+    /// The least room for its manifest. If that is the same in all revisions, so is the place of the image.
+    manifest_len: usize,
     image: Image,
     tails: Vec<Extents>,
 }
 
-/// A checkpoint that has been fetched from a vault. It may stay on the disk for hours, so every read of it is checked.
+/// A checkpoint that has been fetched from a vault. If it is on a disk it may stay there for hours, so every read of it is checked.
 #[derive(Clone)]
 pub struct Fetched {
     pub manifest: Manifest,
     file: Arc<LargeFile>,
+    /// The file is in memory, and nothing can change it.
+    is_sealed: bool,
     image_offset: u64,
     bytes: Arc<Extents>,
     /// Those that hold any of its tails.
@@ -72,7 +80,9 @@ impl Pinned {
             extents
         };
         let tails = manifest.tails.iter().map(share).collect();
-        Pinned::lay_out(manifest, Arc::new(Capture { image, tails }), patience)
+        let id = CAPTURES.fetch_add(1, Ordering::Relaxed);
+        let manifest_len = encode(manifest).len() + manifest.tails.len() * GROWTH_OF_TAIL;
+        Pinned::lay_out(manifest, Arc::new(Capture { id, manifest_len, image, tails }), patience)
     }
 
     /// The same capture, with the parts of its whole tails that `manifest` names.
@@ -86,7 +96,8 @@ impl Pinned {
 
     fn lay_out(manifest: &Manifest, capture: Arc<Capture>, patience: Duration) -> Arc<Pinned> {
         let image = &capture.image;
-        let encoded = postcard::to_stdvec(manifest).expect("a Vec accepts every write");
+        let mut encoded = encode(manifest);
+        encoded.resize(encoded.len().max(capture.manifest_len), 0);
         let mut head = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
         head.resize(head.len().next_multiple_of(ALIGNMENT), 0);
 
@@ -97,11 +108,10 @@ impl Pinned {
         for (tail, whole) in manifest.tails.iter().zip(&capture.tails) {
             bytes.extend(whole, tail.base.position..tail.end);
         }
-        let bulk = (image.file.clone(), head_len..head_len + image.kept);
         Arc::new(Pinned {
             bytes,
-            head_len,
-            bulk,
+            in_memory: head_len + image.kept,
+            place: regrow_vault::Capture { id: capture.id, image: head_len..head_len + image.bytes.size() },
             tails: tails_of(manifest),
             capture: Some(capture),
             patience,
@@ -127,9 +137,8 @@ impl Source for Pinned {
             reason = "only the vault's threads and the archivist read a source"
         )]
         let blocking = &Blocking::outside_the_loop();
-        let staged_end = if self.capture.is_some() { self.bulk.1.end } else { 0 };
         let (staged, rest) =
-            buffer.split_at_mut(buffer.len().min(staged_end.saturating_sub(offset) as usize));
+            buffer.split_at_mut(buffer.len().min(self.in_memory.saturating_sub(offset) as usize));
         self.bytes.read_into(offset, staged, blocking)?;
         let outcome = read(&self.bytes, offset + staged.len() as u64, rest, self.patience, blocking);
         if self.revoked.load(Ordering::SeqCst) {
@@ -138,13 +147,8 @@ impl Source for Pinned {
         outcome.inspect_err(|error| _ = self.failure.set(error.to_string()))
     }
 
-    fn stretch(&self) -> Option<Stretch> {
-        let (file, range) = &self.bulk;
-        Some(Stretch { range: range.clone(), file: file.file().try_clone().ok()? })
-    }
-
-    fn head_len(&self) -> u64 {
-        self.head_len
+    fn capture(&self) -> Option<regrow_vault::Capture> {
+        Some(self.place.clone())
     }
 
     fn tails(&self) -> &[regrow_vault::Tail] {
@@ -169,6 +173,10 @@ fn read(bytes: &Extents, at: u64, buffer: &mut [u8], patience: Duration, _: &Blo
         buffer.copy_from_slice(&read??);
     }
     Ok(())
+}
+
+fn encode(manifest: &Manifest) -> Vec<u8> {
+    postcard::to_stdvec(manifest).expect("a Vec accepts every write")
 }
 
 fn tails_of(manifest: &Manifest) -> Vec<regrow_vault::Tail> {
@@ -211,17 +219,39 @@ impl Fetched {
         }
         let image_end = image_offset + manifest.image_len;
         pages.retain(|&(end, _)| end > image_end);
+        let is_sealed = fcntl_get_seals(file.file()).is_ok_and(|it| it.contains(SealFlags::FUTURE_WRITE));
+        if is_sealed {
+            let (checked, tails) = (bytes, image_end..size.unwrap_or(0));
+            bytes = Extents::starting_at(0);
+            bytes.push(&Page::new(Place::File(file.clone())), 0, image_end);
+            // The log keeps the tails until it is trimmed, and would keep the image in memory with them.
+            if tails.end - tails.start < image_end {
+                pages.clear();
+                for at in tails.clone().step_by(CHUNK as usize) {
+                    let len = CHUNK.min(tails.end - at);
+                    let mut tail = vec![0; len as usize];
+                    checked.read_into(at, &mut tail, blocking)?;
+                    bytes.push(&Page::new(Place::Heap(tail)), 0, len);
+                }
+            } else {
+                bytes.extend(&checked, tails);
+            }
+        }
         let pages = pages.into_iter().map(|(_, page)| page).collect();
-        Ok(Fetched { manifest, file, image_offset, bytes: Arc::new(bytes), pages, patience })
+        Ok(Fetched { manifest, file, is_sealed, image_offset, bytes: Arc::new(bytes), pages, patience })
     }
 
     fn image_end(&self) -> u64 {
         self.image_offset + self.manifest.image_len
     }
 
-    /// Copies the image into a file in memory. A process that is being restored cannot check what it reads.
+    /// A file in memory, which has the image from its position on. A process that is being restored cannot check what it reads.
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
     pub fn image(&self, _: &Blocking) -> io::Result<File> {
+        if self.is_sealed {
+            let mut own = File::open(format!("/proc/self/fd/{}", self.file.file().as_raw_fd()))?;
+            return own.seek(SeekFrom::Start(self.image_offset)).map(|_| own);
+        }
         let (bytes, offset, len) = (self.bytes.clone(), self.image_offset, self.manifest.image_len);
         let copied = with_patience(self.patience, move |progress| {
             let (image, mut buffer) = (private_memory("regrow-checkpoint")?, vec![0; CHUNK as usize]);
@@ -259,8 +289,11 @@ impl Fetched {
     pub fn pin(&self) -> Arc<Pinned> {
         Arc::new(Pinned {
             bytes: Extents::clone(&self.bytes),
-            head_len: self.image_offset,
-            bulk: (self.file.clone(), 0..self.image_end()),
+            in_memory: if self.is_sealed { self.image_end() } else { 0 },
+            place: regrow_vault::Capture {
+                id: CAPTURES.fetch_add(1, Ordering::Relaxed),
+                image: self.image_offset..self.image_end(),
+            },
             tails: tails_of(&self.manifest),
             capture: None,
             patience: self.patience,

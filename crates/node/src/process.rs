@@ -375,8 +375,9 @@ pub fn restore() -> ! {
     };
     // SAFETY: the daemon, whose link this process has, put the checkpoint there, and nothing else owns it.
     let checkpoint = unsafe { File::from_raw_fd(fd::CHECKPOINT) };
+    let offset = rustix::fs::tell(&checkpoint).unwrap_or_else(|error| give_up(error.to_string()));
     let restore = if is_resumed { regrow_snapshot::resume } else { regrow_snapshot::restore };
-    give_up(restore(checkpoint, 0, &crate::code::locate).to_string())
+    give_up(restore(checkpoint, offset, &crate::code::locate).to_string())
 }
 
 /// Tells the daemon why this process cannot become the rank.

@@ -25,9 +25,8 @@ mod route;
 #[expect(unsafe_code, reason = "sets options that rustix lacks")]
 mod socket;
 
-pub use bare::Bare;
 pub use connection::Connection;
-pub use credentials::{Channel, Credentials, Key, MAX_FRAME};
+pub use credentials::{Channel, Credentials, Key, MAX_FRAME, random};
 pub use datagram::{DATAGRAM_OVERHEAD, Datagrams, Opened, keep_strangers_out};
 pub use dial::dial;
 pub use error::Error;

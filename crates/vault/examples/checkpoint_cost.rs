@@ -80,7 +80,9 @@ fn report(name: &str, runs: &[[f64; 2]]) {
 fn main() -> Result<(), Box<dyn Error>> {
     let words = Vec::from_iter(std::env::args().skip(1));
     let [directory, kind, mib, form, rest @ ..] = &words[..] else {
-        return Err("give a directory, noise or model, the MiB of a rank, and whole or a code like 3+2".into());
+        return Err(
+            "give a directory, noise or model, the MiB of a rank, and whole or a code like 3+2".into()
+        );
     };
     // The first stays at home.
     let shares = match form.split_once('+') {
@@ -91,13 +93,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     };
     let len = mib.parse::<u64>()? * MIB;
+    let data = shares[0].map_or(1, |share| share.data.into());
+    let generation = len * shares.len().min(RANKS) as u64 / data * 9 / 8;
     let (stores, key, (sender, events)) = (tempfile::tempdir_in(directory)?, Key::generate(), channel());
     let (mut vaults, mut places, mut servers) = (Vec::new(), Vec::new(), Vec::new());
     for name in 0..shares.len().max(RANKS) {
         let (credentials, sender) = (Credentials::fresh(key.clone(), true), sender.clone());
         let on_event = move |event| drop(sender.send(event));
         let vault = Vault::open(stores.path().join(name.to_string()), credentials.clone(), on_event)?;
-        let _ = rest; vault.allow(Allowance { buffers: 2 * len, expected: 2 * len, ..Allowance::default() }); // ALLOW
+        vault.allow(match rest {
+            [] => Allowance { buffers: 2 * len, expected: 2 * len, ..Allowance::default() },
+            _ => Allowance { for_copies: u64::MAX, ready: 2 * generation, ..Allowance::default() },
+        });
         let (listener, adopter) = (Listener::bind("127.0.0.1:0".parse()?)?, vault.clone());
         places.push(Place::There(credentials.me, listener.local_addr()));
         servers.push(listener.serve(credentials, move |connection| adopter.adopt(connection))?);
@@ -108,7 +115,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         let place = |step| if step == 0 { Place::Here } else { places[(rank + step) % places.len()] };
         Vec::from_iter(shares.iter().enumerate().map(|(step, &share)| Holder { place: place(step), share }))
     };
-    let id = |rank, number| CheckpointId { rank: rank as u32, incarnation: 0, number, basis: Basis::SelfContained };
+    let id = |rank, number| CheckpointId {
+        rank: rank as u32,
+        incarnation: 0,
+        number,
+        basis: Basis::SelfContained,
+    };
     let traffic = || {
         let all = vaults.iter().map(Vault::traffic);
         [all.clone().map(|it| it.images_sent).sum::<u64>(), all.map(|it| it.stored).sum()]
@@ -121,12 +133,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         runs.push(timed(RANKS as u64 * len, || {
             for (rank, image) in images.iter().enumerate() {
                 for Holder { place, share } in holders(rank) {
-                    vaults[rank].deposit(CopyId { checkpoint: id(rank, number), share }, image.clone(), place);
+                    vaults[rank].deposit(
+                        CopyId { checkpoint: id(rank, number), share },
+                        image.clone(),
+                        place,
+                    );
                 }
             }
             assert!(events.iter().take(RANKS * shares.len()).all(|it| matches!(it, Event::Arrived(_))));
         }));
-        for (rank, (step, &share)) in (0..RANKS).flat_map(|r| shares.iter().enumerate().map(move |it| (r, it))) {
+        for (rank, (step, &share)) in
+            (0..RANKS).flat_map(|r| shares.iter().enumerate().map(move |it| (r, it)))
+        {
             vaults[(rank + step) % vaults.len()].remove(CopyId { checkpoint: id(rank, number - 1), share });
         }
     }

@@ -5,10 +5,9 @@
 //! checksum is then of the compressed bytes, so nothing but a fetch has to expand them.
 
 use crate::Failure;
-use crate::code;
-use crate::message::Channel;
+use crate::code::{self, Owned, Stripe};
+use regrow_compress::at_least;
 use regrow_protocol::Share;
-use regrow_transport::Bare;
 use serde::{Deserialize, Serialize};
 
 /// Small enough to stay in a core's cache between its copies.
@@ -23,7 +22,7 @@ pub struct Head {
     /// It is compressed if this is less than its size.
     pub len: usize,
     pub checksum: u32,
-    /// Only a block that is likely to be [unchanged](crate::unchanged) next time has one.
+    /// It is of the bytes only if they are likely to be [unchanged](crate::unchanged) next time, and otherwise just a name.
     pub digest: Option<Digest>,
 }
 
@@ -79,7 +78,7 @@ impl Shape {
 }
 
 /// Somewhere that a copy comes from. Each block is advanced to in turn, and then used once.
-pub trait Blocks {
+pub trait Blocks: Send {
     fn shape(&self) -> Shape;
 
     /// Whether the block is the one with this digest. It is then passed over, in place of being advanced to.
@@ -92,13 +91,18 @@ pub trait Blocks {
     /// They have been checked.
     fn bytes(&mut self, head: Head) -> Result<&[u8], Failure>;
 
-    fn send(&mut self, head: Head, channel: &mut Channel) -> Result<(), Failure> {
-        channel.send_block(head, Bare::Memory(self.bytes(head)?))
-    }
-
     /// Puts the bytes in `place`, with no copy on the way if it can.
     fn fill(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
         self.bytes(head).map(|bytes| place.copy_from_slice(bytes))
+    }
+
+    /// Hands over the blocks from `number` on that are checked and decoded together. It may keep the buffers that `stripe` had.
+    fn take_stripe(&mut self, number: usize, stripe: &mut Stripe) -> Result<(), Failure> {
+        let mut buffer = stripe.blocks.pop().flatten().map(|block| block.buffer).unwrap_or_default();
+        let head = self.advance(number)?;
+        self.fill(head, at_least(&mut buffer, head.len))?;
+        *stripe = Stripe { data: 1, blocks: vec![Some(Owned { head, buffer })] };
+        Ok(())
     }
 
     /// Gives `None` for a block that has the digest which is listed for it.

@@ -1,71 +1,45 @@
-//! Writes blocks into a file, one after another, in the way that is cheapest where the file lives.
+//! Makes a [`StoredFile`] of blocks: in memory for as long as the pool has room, and otherwise in the store.
 
 use crate::Failure;
 use crate::block::Head;
-use crate::buffers::Buffers;
-use crate::direct_writer::{DirectWriter, Means};
-use crate::frugal_writer::FrugalWriter;
-use crate::room::is_in_memory;
-use crate::stored_file::Index;
-use crate::waiting::Waiting;
-use regrow_compress::at_least;
-use regrow_huge_pages::{BATCH, HUGE, Mapped};
-use rustix::fs::{OFlags, fcntl_setfl};
-use std::fs::File;
-use std::io;
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use crate::disk_writer::DiskWriter;
+use crate::page::PAGE;
+use crate::pages::Pages;
+use crate::store::Store;
+use crate::store_dir::Kind;
+use crate::stored_file::{Home, Index, StoredFile};
+use regrow_protocol::CheckpointId;
 use std::sync::Arc;
 
-/// A smaller file goes through the page cache, and then takes no memory that the kernel cannot have back.
-const LEAST_DIRECT: u64 = 4 * HUGE;
-
 pub struct BlockWriter<'a> {
-    file: &'a File,
-    way: Way<'a>,
+    store: &'a Store,
+    id: CheckpointId,
+    kind: Kind,
+    room: u64,
     index: Index,
-    /// For a block that cannot be received where it belongs.
-    spare: Vec<u8>,
-    pub waiting: Arc<Waiting>,
+    way: Way<'a>,
 }
 
 enum Way<'a> {
-    /// Only for a file in memory. On a disk, a mapping would turn errors into signals.
-    Mapped(InMemory<'a>),
-    Direct(DirectWriter<'a>),
-    Frugal(FrugalWriter<'a>),
-    Cached,
-}
-
-struct InMemory<'a> {
-    mapped: Mapped<'a>,
-    buffers: &'a Buffers,
-    room: u64,
-    /// Below this the file has pages already.
-    backed: u64,
-    /// Below this it has been allowed the memory.
-    granted: u64,
-    /// The first huge page that has not been looked at.
-    next: u64,
+    Memory(Pages),
+    Disk(Box<DiskWriter<'a>>),
 }
 
 impl<'a> BlockWriter<'a> {
-    /// No more than `room` bytes will be written.
-    pub fn new(file: &'a File, room: u64, means: Means<'a>) -> io::Result<Self> {
-        let way = if is_in_memory(file)? {
-            let (buffers, backed) = (means.buffers, file.metadata()?.blocks() * 512);
-            Mapped::new(file.as_fd(), room).map_or(Way::Cached, |mapped| {
-                Way::Mapped(InMemory { mapped, buffers, room, backed, granted: 0, next: 0 })
-            })
-        } else if room >= LEAST_DIRECT && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
-            match means.buffers.is_frugal() {
-                true => Way::Frugal(FrugalWriter::new(file)),
-                false => Way::Direct(DirectWriter::new(file, means)?),
-            }
-        } else {
-            Way::Cached
+    /// No more than `room` bytes will be written, and probably about `likely`.
+    pub fn new(
+        store: &'a Store,
+        id: CheckpointId,
+        kind: Kind,
+        room: u64,
+        likely: u64,
+    ) -> Result<Self, Failure> {
+        store.while_open().map_err(|_| Failure::Closed)?;
+        let way = match store.make_room(likely.min(room)) {
+            true => Way::Memory(Pages::new(&store.pool)),
+            false => Way::Disk(Box::new(DiskWriter::new(store, id, kind, room)?)),
         };
-        Ok(BlockWriter { file, way, index: Index::default(), spare: Vec::new(), waiting: Arc::default() })
+        Ok(BlockWriter { store, id, kind, room, index: Index::default(), way })
     }
 
     pub fn blocks(&self) -> usize {
@@ -78,78 +52,30 @@ impl<'a> BlockWriter<'a> {
         head: Head,
         fill: impl FnOnce(&mut [u8]) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
-        let waiting = self.waiting.clone();
-        waiting.during(|| self.place(head, |place| waiting.except(|| fill(place))))
-    }
-
-    fn place(
-        &mut self,
-        head: Head,
-        fill: impl FnOnce(&mut [u8]) -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
-        let offset = self.index.push(head);
-        if let Way::Mapped(memory) = &mut self.way
-            && let Some(place) =
-                memory.at(offset + head.len.saturating_sub(1) as u64)?.place(offset, head.len)
-        {
-            return fill(place);
-        } else if let Way::Direct(direct) = &mut self.way
-            && let Some(place) = direct.place(head.len).map_err(Failure::Write)?
-        {
-            return fill(place);
-        }
-        let bytes = at_least(&mut self.spare, head.len);
-        fill(bytes)?;
-        match &mut self.way {
-            Way::Direct(direct) => direct.write(bytes),
-            Way::Frugal(frugal) => frugal.write(bytes),
-            _ => self.file.write_all_at(bytes, offset),
-        }
-        .map_err(Failure::Write)
-    }
-
-    /// Ends the file after the last block.
-    pub fn finish(self) -> io::Result<Index> {
-        let end = self.index.end();
-        match self.way {
-            Way::Direct(direct) => direct.finish()?,
-            Way::Frugal(frugal) => frugal.finish()?,
-            Way::Mapped(_) | Way::Cached => {}
-        }
-        if self.file.metadata()?.len() > end {
-            self.file.set_len(end)?;
-        }
-        Ok(self.index)
-    }
-}
-
-impl<'a> InMemory<'a> {
-    /// The mapping, ready for the page at `offset` if that is worth it.
-    fn at(&mut self, offset: u64) -> Result<&mut Mapped<'a>, Failure> {
-        if offset >= self.next {
-            let page = offset / HUGE * HUGE;
-            self.next = page + HUGE;
-            if self.next > self.backed {
-                self.back(page).map_err(Failure::Write)?;
+        let rest = self.room.saturating_sub(self.index.push(head));
+        if let Way::Memory(pages) = &mut self.way {
+            if !pages.has_place(head.len) {
+                self.store.make_room(PAGE as u64);
             }
-            // New small pages are better made by a plain write, which need not zero them first.
-            if self.next <= self.backed {
-                self.mapped.prepare(page);
+            let place = pages.push(head.len, rest, !self.store.store_dir.is_in_memory);
+            if let Some(place) = self.store.noting_refusal(place.map_err(Failure::Write))? {
+                return fill(place);
             }
+            let mut disk = DiskWriter::new(self.store, self.id, self.kind, self.room)?;
+            (0..pages.blocks()).try_for_each(|number| disk.write(pages.block(number)))?;
+            self.way = Way::Disk(Box::new(disk));
         }
-        Ok(&mut self.mapped)
+        let Way::Disk(disk) = &mut self.way else { unreachable!("it has just left memory") };
+        disk.append(head.len, fill)
     }
 
-    fn back(&mut self, page: u64) -> io::Result<()> {
-        let batch = BATCH.min(self.room.saturating_sub(page));
-        if page >= self.granted && self.buffers.grow_ahead(batch) {
-            self.granted = page + batch;
-            if self.mapped.make_huge(page..page + BATCH) {
-                self.backed = page + BATCH;
-            }
-        } else if page >= self.granted {
-            self.buffers.grow(HUGE.min(batch))?;
-        }
-        Ok(())
+    pub fn finish(self) -> Result<Arc<StoredFile>, Failure> {
+        let home = match self.way {
+            Way::Memory(pages) => Home::Memory(Arc::new(pages)),
+            Way::Disk(disk) => Home::Disk(Arc::new(disk.finish()?)),
+        };
+        let mut traffic = self.store.traffic.lock().unwrap();
+        traffic.stored += self.index.end();
+        Ok(Arc::new(StoredFile::new(home, self.index)))
     }
 }

@@ -27,6 +27,13 @@ impl Checksums {
         }
     }
 
+    /// Takes those of the next bytes. Those so far must end with a whole piece.
+    pub(crate) fn append(&mut self, next: Checksums) {
+        assert!(self.len.is_multiple_of(PIECE));
+        self.pieces.extend(next.pieces);
+        self.len += next.len;
+    }
+
     /// How many bytes they are of.
     pub fn covered(&self) -> u64 {
         self.len

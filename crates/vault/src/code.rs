@@ -100,6 +100,13 @@ impl Owned {
     }
 }
 
+/// At least `data` blocks of a stripe, each in its column.
+#[derive(Default)]
+pub struct Stripe {
+    pub data: usize,
+    pub blocks: Vec<Option<Owned>>,
+}
+
 fn present(blocks: &[Option<Owned>]) -> impl Iterator<Item = (usize, &[u8])> {
     blocks.iter().enumerate().filter_map(|(column, block)| Some((column, block.as_ref()?.bytes())))
 }
@@ -111,9 +118,9 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    /// Makes the first `data` blocks of a stripe that has at least so many, in any places.
-    pub fn complete(&mut self, stripe: &mut [Option<Owned>], data: usize) -> Result<(), Failure> {
-        let (blocks, parity) = stripe.split_at_mut(data);
+    /// Makes the first `data` blocks.
+    pub fn complete(&mut self, stripe: &mut Stripe) -> Result<(), Failure> {
+        let (blocks, parity) = stripe.blocks.split_at_mut(stripe.data);
         if blocks.iter().all(Option::is_some) {
             return Ok(());
         }

@@ -6,7 +6,7 @@
 use crate::Failure;
 use crate::block::{BLOCK, Blocks, Digest, Head, Shape};
 use crate::store_dir::Name;
-use crate::stored_file::StoredFile;
+use crate::stored_file::{Opened, StoredFile};
 use crate::tails::{Pieces, TailReader};
 use regrow_compress::{Codec, at_least};
 use rustix::fs::{Advice, fadvise};
@@ -22,7 +22,7 @@ pub struct Entry {
     pub digest: Option<Digest>,
 }
 
-/// A copy whose bytes and names are on the disk.
+/// A copy that is complete. The bytes and names of those of its files that are not in memory are on the disk.
 pub struct Synced {
     /// Without the tails.
     pub shape: Shape,
@@ -47,6 +47,15 @@ impl Synced {
         self.files.iter().map(|file| &**file).chain(self.tails.segments())
     }
 
+    /// What it takes together with a next one that has the same segments.
+    pub fn size_with_successor(&self) -> u64 {
+        self.all_files().map(StoredFile::size).sum::<u64>() + self.files[0].size()
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.all_files().all(StoredFile::is_in_memory)
+    }
+
     pub fn set_in_doubt(&self, is_in_doubt: bool) {
         self.is_in_doubt.store(is_in_doubt, SeqCst);
     }
@@ -62,42 +71,50 @@ impl Synced {
             (self.entries, self.tails) = Default::default();
         }
         let own = Arc::get_mut(self.files.first_mut()?)?;
-        (!*self.is_handed_out.get_mut() && own.name.mark_as_blank().is_ok()).then_some(self)
+        (!*self.is_handed_out.get_mut() && own.mark_as_blank()).then_some(self)
     }
 
     /// Every reader within the vault holds a reference, so whoever owns this knows that there is none.
     pub fn into_reusable(self) -> Option<Name> {
         let own = Arc::into_inner(self.files.into_iter().next()?)?;
-        (!self.is_handed_out.into_inner()).then_some(own.name)
+        if self.is_handed_out.into_inner() { None } else { own.into_name() }
     }
 }
 
 /// A copy that is being read, and checked as it goes. Blocks that are not in the tails may be left out.
 pub struct Reading {
     copy: Arc<Synced>,
-    files: Vec<File>,
+    files: Vec<Opened>,
     tails: TailReader,
     buffer: Vec<u8>,
+    /// The file and the number of the block that was last advanced to, unless it is in the buffer.
+    in_memory: Option<(usize, usize)>,
 }
 
 impl Reading {
     pub fn open(copy: Arc<Synced>) -> Result<Reading, Failure> {
         let files = copy.files.iter().map(|file| file.open()).collect::<Result<Vec<_>, _>>()?;
-        // The kernel then reads further ahead.
-        files.iter().for_each(|file| _ = fadvise(file, 0, None, Advice::Sequential));
-        Ok(Reading { files, copy, tails: TailReader::default(), buffer: Vec::new() })
+        for opened in &files {
+            if let Opened::Disk(file) = opened {
+                // The kernel then reads further ahead.
+                let _ = fadvise(file, 0, None, Advice::Sequential);
+            }
+        }
+        Ok(Reading { files, copy, tails: TailReader::default(), buffer: Vec::new(), in_memory: None })
     }
 
-    /// Whether its own file is the whole checkpoint, in order and with nothing compressed.
+    /// Whether its own file is the whole checkpoint, on the disk, in order and with nothing compressed.
     pub fn is_plain_file(&self) -> bool {
-        self.shape() == Shape::whole(self.copy.files[0].index.end())
+        matches!(self.files[0], Opened::Disk(_))
+            && self.shape() == Shape::whole(self.copy.files[0].index.end())
             && (0..).zip(&self.copy.entries).all(|(number, entry)| (entry.file, entry.number) == (0, number))
     }
 
     /// Only for a copy that is a plain file.
     pub fn into_file(mut self) -> File {
         self.copy.is_handed_out.store(true, SeqCst);
-        self.files.swap_remove(0)
+        let Opened::Disk(file) = self.files.swap_remove(0) else { panic!("it is not a plain file") };
+        file
     }
 
     /// Advances to a block as it was deposited. The last is then not filled up with the first bytes of the tails.
@@ -105,6 +122,7 @@ impl Reading {
         let Entry { file, number, digest } = self.copy.entries[number];
         let stored = &self.copy.files[file];
         stored.read(&self.files[file], number, &mut self.buffer)?;
+        self.in_memory = matches!(self.files[file], Opened::Memory(_)).then_some((file, number));
         Ok(Head { digest, ..stored.index.head(number) })
     }
 
@@ -129,6 +147,7 @@ impl Blocks for Reading {
             self.buffer =
                 Codec::default().expand(stored, before_tails).map_err(|_| Failure::Malformed)?.to_vec();
         }
+        self.in_memory = None;
         let block = at_least(&mut self.buffer, size);
         let at = ((number * BLOCK) as u64).saturating_sub(self.copy.shape.length);
         self.tails.read(&self.copy.tails, at, &mut block[before_tails..])?;
@@ -136,6 +155,9 @@ impl Blocks for Reading {
     }
 
     fn bytes(&mut self, head: Head) -> Result<&[u8], Failure> {
-        Ok(&self.buffer[..head.len])
+        Ok(match self.in_memory.map(|(file, number)| (&self.files[file], number)) {
+            Some((Opened::Memory(pages), number)) => pages.block(number),
+            _ => &self.buffer[..head.len],
+        })
     }
 }

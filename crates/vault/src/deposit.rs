@@ -4,17 +4,18 @@ use crate::block::{Blocks, Digest, Shape};
 use crate::block_writer::BlockWriter;
 use crate::code::ShareOf;
 use crate::copy::{Entry, Synced};
-use crate::direct_writer::Means;
 use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
 use crate::priority::Priority;
 use crate::store::Store;
-use crate::store_dir::{Partial, TAILS, UNCHANGED};
+use crate::store_dir::Kind;
 use crate::stored_file::StoredFile;
 use crate::tails::{self, MOST_LISTED, Missing, Pieces, Plan};
 use crate::unchanged::{self, Inheritance};
 use crate::{Failure, Holder, Place, Tail};
-use regrow_protocol::CopyId;
+use regrow_protocol::{CopyId, MachineId};
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// What a deposit goes into, and what it can take over from earlier copies.
@@ -22,58 +23,49 @@ struct Room<'a> {
     id: CopyId,
     plan: Plan,
     /// For the tails that are missing, with their length.
-    for_tails: Option<(Partial<'a>, u64)>,
-    own: Partial<'a>,
+    for_tails: Option<(BlockWriter<'a>, u64)>,
+    own: BlockWriter<'a>,
     /// The copy whose `digests` were offered, if any were.
     earlier: Option<(CopyId, Arc<Synced>)>,
     digests: Vec<Option<Digest>>,
 }
 
+/// A vault that has said what it has of a copy.
+struct Taker {
+    channel: Channel,
+    digests: Vec<Option<Digest>>,
+    missing: Vec<Range<u64>>,
+}
+
 impl Store {
     /// Gives the new copy if it is on this machine, for the caller to [`hold`](Self::hold).
-    /// The tails of a `loan` follow `blocks`.
-    pub fn deposit(
-        &self,
-        id: CopyId,
-        blocks: &mut dyn Blocks,
-        loan: Option<&Loan>,
-        to: Place,
-    ) -> Result<Option<Synced>, Failure> {
-        let tails = loan.map_or(&[][..], |loan| &loan.tails);
-        let read_tails = |buffer: &mut [u8], at| loan.ok_or(Failure::Unexpected)?.read_tails(buffer, at);
+    pub fn deposit(&self, id: CopyId, loan: &Arc<Loan>, to: Place) -> Result<Option<Synced>, Failure> {
+        loan.profile.sample(&|buffer, at| loan.read(buffer, at))?;
+        let tails_in = |ranges| {
+            Missing::new(&loan.tails, ranges, |buffer, at| loan.read(buffer, loan.shape.length + at))
+        };
         // Its source need not wait for the disk, which may have many blocks to go.
-        let release = || drop(loan.map(Loan::take_back));
+        let release = || drop(loan.take_back());
         let Place::There(machine, address) = to else {
-            let mut room = self.begin(id, blocks.shape(), tails)?;
-            let mut missing = Missing::new(tails, room.plan.missing(), read_tails)?;
-            let tails = room.for_tails.take().map(|(file, _)| self.fill_tails(file, &mut missing));
-            return self.fill(room, tails.transpose()?, blocks, release).map(Some);
+            let mut room = self.begin(id, loan.shape, &loan.tails)?;
+            let mut blocks = loan.blocks(room.digests.clone());
+            let mut missing = tails_in(room.plan.missing())?;
+            let for_tails = room.for_tails.take();
+            let entries = self.pour(&mut blocks, &room.digests, &mut room.own)?;
+            let tails = for_tails.map(|(writer, _)| self.fill_tails(writer, &mut missing)).transpose()?;
+            release();
+            return self.complete(room, loan.shape, entries, tails).map(Some);
         };
-        let mut channel = self.call(machine, address, self.patience)?;
-        channel.send(&Message::Deposit { id, length: blocks.shape().length, tails: tails.to_vec() })?;
-        let mut digests = Vec::new();
-        let mut missing = loop {
-            match channel.receive()? {
-                Message::Has(more) if digests.len() < blocks.shape().blocks() => digests.extend(more),
-                Message::Ready { missing } => break Missing::new(tails, missing, read_tails)?,
-                _ => return Err(Failure::Unexpected),
-            }
-        };
-        channel.throttle = Some(self.throttles.join(machine));
-        let sent = self
-            .send_blocks(&mut missing, 0, &[], &mut channel)
-            .and_then(|()| self.send_blocks(blocks, 0, &digests, &mut channel));
-        let mut traffic = self.traffic.lock().unwrap();
+        let Taker { channel, digests, missing } =
+            self.offer(id, loan.shape, &loan.tails, machine, address)?;
+        let mut missing = tails_in(missing)?;
+        let (mut channel, sent) = loan.send_to(channel, digests);
+        let sent = sent.and_then(|()| self.send_blocks(&mut missing, 0, &[], &mut channel));
         // The head and short tails are in the same blocks as the image, and count at their full length.
-        let tails = channel.sent.min(missing.shape().length + loan.map_or(0, |loan| loan.unshared));
-        traffic.tails_sent += tails;
-        traffic.images_sent += channel.sent - tails;
-        drop(traffic);
+        self.count_sent(&channel, missing.shape().length + loan.unshared);
         sent?;
         release();
-        channel.throttle = None;
-        channel.patience *= 4;
-        channel.expect(&Message::Stored).map(|()| None)
+        channel.await_stored().map(|()| None)
     }
 
     /// Likewise, for a copy that is made from others as they are read.
@@ -84,9 +76,49 @@ impl Store {
         to: Place,
     ) -> Result<Option<Synced>, Failure> {
         self.read_whole(id.checkpoint, from, Priority::Background, |whole| match id.share {
-            Some(share) => self.deposit(id, &mut ShareOf::new(whole, share), None, to),
-            None => self.deposit(id, whole, None, to),
+            Some(share) => self.pass_on(id, &mut ShareOf::new(whole, share), to),
+            None => self.pass_on(id, whole, to),
         })
+    }
+
+    fn pass_on(&self, id: CopyId, blocks: &mut dyn Blocks, to: Place) -> Result<Option<Synced>, Failure> {
+        let Place::There(machine, address) = to else {
+            let mut room = self.begin(id, blocks.shape(), &[])?;
+            let entries = self.pour(blocks, &room.digests, &mut room.own)?;
+            return self.complete(room, blocks.shape(), entries, None).map(Some);
+        };
+        let Taker { mut channel, digests, .. } = self.offer(id, blocks.shape(), &[], machine, address)?;
+        let sent = self.send_blocks(blocks, 0, &digests, &mut channel);
+        self.count_sent(&channel, 0);
+        sent.and_then(|()| channel.await_stored()).map(|()| None)
+    }
+
+    fn offer(
+        &self,
+        id: CopyId,
+        shape: Shape,
+        tails: &[Tail],
+        machine: MachineId,
+        address: SocketAddr,
+    ) -> Result<Taker, Failure> {
+        let mut channel = self.call(machine, address, self.patience)?;
+        channel.send(&Message::Deposit { id, length: shape.length, tails: tails.to_vec() })?;
+        let mut digests = Vec::new();
+        let missing = loop {
+            match channel.receive()? {
+                Message::Has(more) if digests.len() < shape.blocks() => digests.extend(more),
+                Message::Ready { missing } => break missing,
+                _ => return Err(Failure::Unexpected),
+            }
+        };
+        channel.throttle = Some(self.throttles.join(machine));
+        Ok(Taker { channel, digests, missing })
+    }
+
+    fn count_sent(&self, channel: &Channel, of_tails: u64) {
+        let (mut traffic, tails) = (self.traffic.lock().unwrap(), channel.sent.min(of_tails));
+        traffic.tails_sent += tails;
+        traffic.images_sent += channel.sent - tails;
     }
 
     pub fn take_deposit(
@@ -98,12 +130,13 @@ impl Store {
     ) -> Result<(), Failure> {
         let shape = Shape { length, share: id.share };
         let mut room = self.begin(id, shape, tails)?;
-        room.digests.chunks(MOST_LISTED).try_for_each(|some| channel.send(&Message::Has(some.to_vec())))?;
+        room.digests.chunks(MOST_LISTED).for_each(|some| channel.queue(&Message::Has(some.to_vec())));
         channel.send(&Message::Ready { missing: room.plan.missing() })?;
+        let entries = self.pour(&mut Arriving::new(channel, shape), &room.digests, &mut room.own)?;
         let fill_tails =
-            |(file, length)| self.fill_tails(file, &mut Arriving::new(channel, Shape::whole(length)));
+            |(writer, length)| self.fill_tails(writer, &mut Arriving::new(channel, Shape::whole(length)));
         let tails = room.for_tails.take().map(fill_tails).transpose()?;
-        self.hold(id, self.fill(room, tails, &mut Arriving::new(channel, shape), || ())?);
+        self.hold(id, self.complete(room, shape, entries, tails)?);
         channel.send(&Message::Stored)
     }
 
@@ -112,70 +145,69 @@ impl Store {
         tails::total(tails.iter().map(|tail| &tail.range)).ok_or(Failure::Unexpected)?;
         let checkpoint = id.checkpoint;
         self.retire(checkpoint.rank);
+        self.store_dir.recycled_files.free(|rank| rank == checkpoint.rank);
         let with_tails = self.latest_like(id, |other, copy| {
             other.checkpoint.incarnation == checkpoint.incarnation && copy.tails.length() > 0
         });
         let plan = Plan::new(tails, with_tails.as_ref().map_or(&Pieces::default(), |(_, copy)| &copy.tails));
-        let earlier = self.latest_like(id, |other, _| other != id).filter(|_| !self.is_hung());
+        let earlier = self.latest_like(id, |other, _| other != id);
+        let likely = earlier.as_ref().map_or(0, |(_, copy)| copy.files[0].index.end());
         let (earlier, mut digests) = earlier
+            .filter(|(_, copy)| !self.hangs_under(copy))
             .and_then(|earlier| unchanged::offer(&earlier.1).map(|digests| (Some(earlier), digests)))
             .unwrap_or_default();
         digests.truncate(shape.blocks());
 
         self.fullness.note_need(shape.room());
-        let own = self.noting_refusal(self.store_dir.begin(checkpoint, shape.room()))?;
+        let own = BlockWriter::new(self, checkpoint, Kind::Own, shape.room(), likely)?;
         let for_tails = match tails::total(&plan.missing()) {
             Some(length @ 1..) => {
-                Some((self.noting_refusal(self.store_dir.begin_segment(checkpoint, length, TAILS))?, length))
+                Some((BlockWriter::new(self, checkpoint, Kind::Tails, length, length)?, length))
             }
             _ => None,
         };
         Ok(Room { id, plan, for_tails, own, earlier, digests })
     }
 
-    fn fill_tails(&self, file: Partial<'_>, blocks: &mut dyn Blocks) -> Result<Arc<StoredFile>, Failure> {
-        self.write(file, |writer| self.pour(blocks, &[], writer).map(drop))
+    fn fill_tails(
+        &self,
+        mut writer: BlockWriter,
+        blocks: &mut dyn Blocks,
+    ) -> Result<Arc<StoredFile>, Failure> {
+        self.pour(blocks, &[], &mut writer).and_then(|_| writer.finish())
     }
 
-    /// Calls `release` as soon as it has no more use for `blocks`.
-    fn fill(
+    /// Gives a copy the blocks that it was not sent, which have no `entries`.
+    fn complete(
         &self,
-        Room { id, plan, own, earlier, digests, .. }: Room<'_>,
+        Room { id, plan, mut own, earlier, .. }: Room<'_>,
+        shape: Shape,
+        mut entries: Vec<Option<Entry>>,
         tails: Option<Arc<StoredFile>>,
-        blocks: &mut dyn Blocks,
-        release: impl FnOnce(),
     ) -> Result<Synced, Failure> {
-        let (mut entries, mut inheritance) = (Vec::new(), Inheritance::default());
-        let inherit = |inheritance: &Inheritance, writer: &mut BlockWriter, file, entries: &mut Vec<_>| {
-            let Some((id, copy)) = earlier.clone().filter(|_| !inheritance.to_copy.is_empty()) else {
-                return Ok(());
+        let mut segments = Vec::new();
+        if let Some((earlier_id, earlier)) = earlier {
+            let [old, new] = [earlier_id, id].map(|it| (it.checkpoint.incarnation, it.checkpoint.number));
+            let inheritance = Inheritance::new(&earlier, old == new, &mut entries);
+            let copy = |writer: &mut BlockWriter, file, entries: &mut [_]| {
+                self.read_copy(earlier_id, earlier, |reading| {
+                    inheritance.copy(reading, writer, file, entries)
+                })
             };
-            self.read_copy(id, copy, |reading| inheritance.copy(reading, writer, file, entries))
-        };
-        let own = self.write(own, |writer| {
-            entries = self.pour(blocks, &digests, writer)?;
-            release();
-            if let Some((_, earlier)) = &earlier {
-                inheritance = Inheritance::new(earlier, &mut entries);
+            segments.clone_from(&inheritance.segments);
+            if let Some(length) = inheritance.segment_len {
+                let mut segment = BlockWriter::new(self, id.checkpoint, Kind::Unchanged, length, length)?;
+                copy(&mut segment, 1 + segments.len(), &mut entries)?;
+                segments.push(segment.finish()?);
+            } else if !inheritance.to_copy.is_empty() {
+                copy(&mut own, 0, &mut entries)?;
             }
-            if inheritance.segment_len.is_none() {
-                inherit(&inheritance, writer, 0, &mut entries)
-            } else {
-                Ok(())
-            }
-        })?;
-        let mut files = [&[own], &inheritance.segments[..]].concat();
-        if let Some(length) = inheritance.segment_len {
-            let segment =
-                self.noting_refusal(self.store_dir.begin_segment(id.checkpoint, length, UNCHANGED))?;
-            files.push(
-                self.write(segment, |writer| inherit(&inheritance, writer, files.len(), &mut entries))?,
-            );
         }
+        let files = [vec![own.finish()?], segments].concat();
         let entries = entries.into_iter().map(|entry| entry.expect("it was sent or inherited")).collect();
         let of_tails = tails.as_ref().map_or(0, |segment| segment.index.end());
-        self.traffic.lock().unwrap().stored_uncompressed += blocks.shape().room() + of_tails;
-        Ok(Synced::new(blocks.shape(), files, entries, plan.complete(tails)))
+        self.traffic.lock().unwrap().stored_uncompressed += shape.room() + of_tails;
+        Ok(Synced::new(shape, files, entries, plan.complete(tails)))
     }
 
     /// Writes the blocks that do not have these digests. Only they get entries.
@@ -193,32 +225,5 @@ impl Store {
             writer.append(head, |place| blocks.fill(head, place)).map(|()| Some(entry))
         };
         numbers.map(write).collect()
-    }
-
-    /// The only way to make a [`StoredFile`].
-    fn write(
-        &self,
-        file: Partial<'_>,
-        work: impl FnOnce(&mut BlockWriter) -> Result<(), Failure>,
-    ) -> Result<Arc<StoredFile>, Failure> {
-        let waiting = self.fullness.watch_writer();
-        let index = self.buffers.lend(file.room, |memory| {
-            let mut writer = file.writer(Means { buffers: &self.buffers, memory, threads: &self.writers })?;
-            writer.waiting = waiting.clone();
-            work(&mut writer)?;
-            waiting.during(|| writer.finish()).map_err(Failure::Write)
-        });
-        let file = self.noting_refusal(
-            index.and_then(|index| waiting.during(|| file.sync(index)).map_err(Failure::Write)),
-        )?;
-        self.traffic.lock().unwrap().stored += file.index.end();
-        Ok(Arc::new(file))
-    }
-
-    fn noting_refusal<T>(&self, outcome: Result<T, Failure>) -> Result<T, Failure> {
-        if let Err(Failure::Write(error)) = &outcome {
-            self.fullness.note_failure(error);
-        }
-        outcome
     }
 }

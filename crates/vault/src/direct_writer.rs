@@ -4,8 +4,8 @@
 //! the disk frees them, some rank would always be stopped. So a writer that may have no more pages waits for a *beat* at which
 //! all others fill theirs, and which comes before the disk runs out of work. See journal/storing-checkpoints.md.
 
-use crate::buffers::Buffers;
 use crate::page::{PAGE, Page};
+use crate::pool::Pool;
 use crate::stored_file::SECTOR;
 use crate::thread_pool::ThreadPool;
 use crate::write_queue::{Batch, WriteQueue, Written};
@@ -24,21 +24,21 @@ const LONGEST_BATCH: usize = 8;
 
 /// What a vault gives one writer.
 pub struct Means<'a> {
-    pub buffers: &'a Buffers,
+    pub pool: &'a Pool,
     /// Its share of those, in bytes. It gets two pages even if this is less.
     pub memory: u64,
     pub threads: &'a Arc<ThreadPool>,
 }
 
 pub struct DirectWriter<'a> {
-    buffers: &'a Buffers,
+    pool: &'a Pool,
     current: Page,
     filled: usize,
     /// The full pages before that one which the queue has yet to get.
     batch: Batch,
     batch_len: usize,
     free: Vec<Page>,
-    /// How many more pages it may take from `buffers`.
+    /// How many more pages it may take from `pool`.
     untaken: usize,
     queue: Arc<WriteQueue>,
     /// How many batches are yet to come back from it.
@@ -49,12 +49,12 @@ pub struct DirectWriter<'a> {
 
 impl<'a> DirectWriter<'a> {
     /// `file` has `O_DIRECT`.
-    pub fn new(file: &File, Means { buffers, memory, threads }: Means<'a>) -> io::Result<Self> {
+    pub fn new(file: &File, Means { pool, memory, threads }: Means<'a>) -> io::Result<Self> {
         let (queue, written) = WriteQueue::new(file.try_clone()?, Arc::clone(threads));
         let pages = memory.div_ceil(PAGE as u64).max(2) as usize;
         Ok(DirectWriter {
-            buffers,
-            current: buffers.page()?,
+            pool,
+            current: pool.page()?,
             filled: 0,
             batch: Batch::new(),
             batch_len: (pages / 3).clamp(1, LONGEST_BATCH),
@@ -72,7 +72,7 @@ impl<'a> DirectWriter<'a> {
         if self.filled == PAGE {
             self.turn_page()?;
         }
-        Ok(self.current.bytes()[self.filled..].get_mut(..len).inspect(|_| self.filled += len))
+        Ok(self.current[self.filled..].get_mut(..len).inspect(|_| self.filled += len))
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -86,9 +86,9 @@ impl<'a> DirectWriter<'a> {
     pub fn finish(mut self) -> io::Result<()> {
         self.batch.push((self.current, self.filled.next_multiple_of(SECTOR)));
         self.queue.append(self.batch);
-        self.free.into_iter().for_each(|page| self.buffers.keep(page));
+        self.free.into_iter().for_each(|page| self.pool.keep(page));
         for outcome in self.written.iter().take(self.queued as usize + 1) {
-            outcome?.0.into_iter().for_each(|(page, _)| self.buffers.keep(page));
+            outcome?.0.into_iter().for_each(|(page, _)| self.pool.keep(page));
         }
         Ok(())
     }
@@ -111,7 +111,7 @@ impl<'a> DirectWriter<'a> {
                 self.take_back(written)?;
             } else if self.untaken > 0 {
                 self.untaken -= 1;
-                return self.buffers.page();
+                return self.pool.page();
             } else {
                 self.take_back(self.written.recv().expect("the queue is there"))?;
                 let is_in_time = |&beat: &Duration| beat <= self.time_per_batch * self.queued;
@@ -137,12 +137,12 @@ mod tests {
 
     #[test]
     fn files_that_share_a_thread_get_their_own_bytes_with_any_amount_of_memory() {
-        let (buffers, threads) = (&Buffers::default(), &ThreadPool::new("write", Priority::Normal, 1));
-        buffers.allow(crate::Allowance { buffers: u64::MAX, expected: u64::MAX, ..Default::default() });
+        let (pool, threads) = (&Pool::default(), &ThreadPool::new("write", Priority::Normal, 1));
+        pool.allow(crate::Allowance { buffers: u64::MAX, expected: u64::MAX, ..Default::default() });
         let check = |pages: u64, len: usize| {
             let (file, mut bytes) = (tempfile::NamedTempFile::new().unwrap(), vec![0; len]);
             fastrand::Rng::with_seed(pages).fill(&mut bytes);
-            let means = Means { buffers, memory: pages * PAGE as u64, threads };
+            let means = Means { pool, memory: pages * PAGE as u64, threads };
             let mut writer = DirectWriter::new(file.as_file(), means).unwrap();
             bytes.chunks(100_003).for_each(|block| writer.write(block).unwrap());
             writer.finish().unwrap();
@@ -159,9 +159,9 @@ mod tests {
 
     #[test]
     fn a_write_that_fails_is_reported() {
-        let (buffers, threads) = (&Buffers::default(), &ThreadPool::new("write", Priority::Normal, 1));
+        let (pool, threads) = (&Pool::default(), &ThreadPool::new("write", Priority::Normal, 1));
         let full = File::options().write(true).open("/dev/full").unwrap();
-        let mut writer = DirectWriter::new(&full, Means { buffers, memory: 0, threads }).unwrap();
+        let mut writer = DirectWriter::new(&full, Means { pool, memory: 0, threads }).unwrap();
         writer.write(&[1]).unwrap();
         assert_eq!(writer.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
     }

@@ -1,16 +1,15 @@
 //! Both ends of a fetch. Everything here blocks, and runs on a thread pool's thread.
 
-use crate::block::{BLOCK, Blocks, Shape};
+use crate::block::{Blocks, Shape};
+use crate::expansion::Landing;
 use crate::gather::Gathered;
 use crate::message::{Arriving, Channel, Message};
 use crate::patience::{Progress, with_patience};
 use crate::priority::Priority;
 use crate::store::Store;
 use crate::{Checksums, Failure, Holder, Place, scratch};
-use regrow_compress::{Codec, is_zeroes};
 use regrow_protocol::{CheckpointId, CopyId};
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -55,62 +54,29 @@ impl Store {
         progress: &Progress,
     ) -> Result<(File, Checksums), Failure> {
         let limit = |length| if is_in_memory || length > SHORT { Duration::MAX } else { self.patience / 20 };
-        let create = |length| {
-            progress.note_and_allow(limit(length)).map_err(|_| Failure::Abandoned)?;
-            if is_in_memory {
-                scratch::in_memory(length)
-            } else {
-                scratch::on_disk(&self.store_dir, id, length)
+        let land = |blocks: &mut dyn Blocks| {
+            let length = blocks.shape().length;
+            // The rank and its staging are still to come.
+            if is_in_memory || self.store_dir.is_in_memory || self.pool.can_spare(length.saturating_mul(3)) {
+                let file = scratch::in_memory(length).map_err(Failure::Write)?;
+                let checksums = self.expand(blocks, Landing::Memory(&file), progress)?;
+                return scratch::seal(&file).map_err(Failure::Write).map(|()| (file, checksums));
             }
-            .map_err(Failure::Write)
+            progress.note_and_allow(limit(length)).map_err(|_| Failure::Abandoned)?;
+            let file = scratch::on_disk(&self.store_dir, id, length).map_err(Failure::Write)?;
+            let checksums = self.expand(blocks, Landing::Disk(&file, limit(length)), progress)?;
+            Ok((file, checksums))
         };
         if let [Holder { place: Place::Here, share: None }, ..] = from {
             return self.read(id.into(), |mut copy| {
-                let length = copy.shape().length;
-                let file = (is_in_memory || !copy.is_plain_file()).then(|| create(length)).transpose()?;
-                let limit = limit(length);
-                let checksums = self.expand(&mut copy, file.as_ref(), progress, limit)?;
-                Ok((file.unwrap_or_else(|| copy.into_file()), checksums))
+                if is_in_memory || !copy.is_plain_file() {
+                    return land(&mut copy);
+                }
+                let checksums = self.expand(&mut copy, Landing::Nowhere, progress)?;
+                Ok((copy.into_file(), checksums))
             });
         }
-        self.read_whole(id, from, Priority::Normal, |blocks| {
-            let length = blocks.shape().length;
-            let file = create(length)?;
-            self.expand(blocks, Some(&file), progress, limit(length)).map(|checksums| (file, checksums))
-        })
-    }
-
-    /// The file, if there is one, must hold only zeroes. Each use of it is given no more than `limit`.
-    fn expand(
-        &self,
-        blocks: &mut dyn Blocks,
-        into: Option<&File>,
-        progress: &Progress,
-        limit: Duration,
-    ) -> Result<Checksums, Failure> {
-        let (mut codec, mut checksums) = (Codec::default(), Checksums::default());
-        let go_on = || self.while_open().and_then(|()| progress.note().map_err(|_| Failure::Abandoned));
-        let hurry = || progress.note_and_allow(limit).map_err(|_| Failure::Abandoned);
-        go_on()?;
-        let shape = blocks.shape();
-        for number in 0..shape.blocks() {
-            let (offset, size, (_, bytes)) =
-                ((number * BLOCK) as u64, shape.size(number), blocks.block(number)?);
-            go_on()?;
-            let original = codec.expand(bytes, size).map_err(|_| Failure::Malformed)?;
-            checksums.update(original);
-            if let Some(file) = into.filter(|_| !is_zeroes(bytes, size)) {
-                hurry()?;
-                file.write_all_at(original, offset).map_err(Failure::Write)?;
-            }
-            go_on()?;
-        }
-        // A store may take writes and yet answer no read, which would be held against the vault that sent them.
-        if let Some(file) = into {
-            hurry()?;
-            file.read_at(&mut [0], 0).map_err(Failure::Write)?;
-        }
-        Ok(checksums)
+        self.read_whole(id, from, Priority::Normal, land)
     }
 
     /// Lends the blocks of a checkpoint, from one whole copy or from shares.

@@ -1,4 +1,5 @@
 //! Notices that the store can take no copy, because it is nearly full, fails or hangs, and that it can again.
+//! That does not matter while the memory has room for them.
 
 use crate::store::Store;
 use crate::waiting::Waiting;
@@ -56,6 +57,9 @@ impl Fullness {
             return Err(HUNG.into());
         }
         self.refusal.lock().unwrap().take().map_or(Ok(()), Err)?;
+        if store.pool.has_room(self.largest.load(Relaxed)) {
+            return Ok(());
+        }
         let space = store_dir.space().ok().filter(|space| space.f_blocks > 0);
         let free = space.as_ref().map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize));
         let least = space.as_ref().map_or(TRIAL, margin).max(self.largest.load(Relaxed));

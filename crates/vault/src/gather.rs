@@ -5,7 +5,7 @@
 //! whichever of its blocks come first, so a share that is slow is never waited for again.
 
 use crate::block::{Blocks, Head, Shape};
-use crate::code::{Decoder, Owned};
+use crate::code::{Decoder, Owned, Stripe};
 use crate::priority::Priority;
 use crate::store::Store;
 use crate::{Failure, Holder};
@@ -56,7 +56,7 @@ pub struct Gathered<'a> {
     news: Receiver<(usize, News)>,
     /// The stripe that is needed next, and the one before it.
     needed: usize,
-    stripe: Vec<Option<Owned>>,
+    stripe: Stripe,
     /// Which block of that was last advanced to.
     column: usize,
     decoder: Decoder,
@@ -93,7 +93,7 @@ impl<'a> Gathered<'a> {
             tell,
             news,
             needed: 0,
-            stripe: (0..code.data + code.parity).map(|_| None).collect(),
+            stripe: Stripe::default(),
             column: 0,
             decoder: Decoder::default(),
             hedged: Instant::now(),
@@ -108,7 +108,7 @@ impl<'a> Gathered<'a> {
     /// How many different shares the streams of this kind have.
     fn columns(&self, is_counted: impl Fn(&Stream) -> bool) -> usize {
         let has = |column: &usize| self.streams.iter().any(|it| it.column == *column && is_counted(it));
-        (0..self.stripe.len()).filter(has).count()
+        (0..usize::from(self.code.data + self.code.parity)).filter(has).count()
     }
 
     /// Says whether enough shares are being read.
@@ -197,25 +197,8 @@ impl<'a> Gathered<'a> {
         if self.call_on_enough()? { Ok(()) } else { Err(failure) }
     }
 
-    fn next_stripe(&mut self) -> Result<(), Failure> {
-        let data = usize::from(self.code.data);
-        self.wait_until(|it| it.columns(|stream| !stream.blocks.is_empty()) >= data)?;
-        // What has come meanwhile may save the decoding.
-        while let Ok((stream, news)) = self.news.try_recv() {
-            self.take(stream, news)?;
-        }
-        let mut spare: Vec<_> =
-            self.stripe.iter_mut().filter_map(|block| Some(block.take()?.buffer)).collect();
-        for stream in self.streams.iter_mut().filter(|stream| !stream.blocks.is_empty()) {
-            self.stripe[stream.column] = stream.blocks.pop_front();
-            stream.buffers.iter().for_each(|it| _ = it.send(spare.pop().unwrap_or_default()));
-        }
-        self.needed += 1;
-        self.decoder.complete(&mut self.stripe, data)
-    }
-
     fn current(&self) -> &Owned {
-        self.stripe[self.column].as_ref().expect("the stripe is complete")
+        self.stripe.blocks[self.column].as_ref().expect("the stripe is complete")
     }
 }
 
@@ -227,9 +210,30 @@ impl Blocks for Gathered<'_> {
     fn advance(&mut self, number: usize) -> Result<Head, Failure> {
         self.column = number % usize::from(self.code.data);
         if self.column == 0 {
-            self.next_stripe()?;
+            let mut stripe = std::mem::take(&mut self.stripe);
+            self.take_stripe(number, &mut stripe)?;
+            self.decoder.complete(&mut stripe)?;
+            self.stripe = stripe;
         }
         Ok(self.current().head)
+    }
+
+    fn take_stripe(&mut self, _: usize, stripe: &mut Stripe) -> Result<(), Failure> {
+        let data = usize::from(self.code.data);
+        self.wait_until(|it| it.columns(|stream| !stream.blocks.is_empty()) >= data)?;
+        // What has come meanwhile may save the decoding.
+        while let Ok((stream, news)) = self.news.try_recv() {
+            self.take(stream, news)?;
+        }
+        let mut spare = Vec::from_iter(stripe.blocks.drain(..).flatten().map(|block| block.buffer));
+        stripe.data = data;
+        stripe.blocks.resize_with(data + usize::from(self.code.parity), || None);
+        for stream in self.streams.iter_mut().filter(|stream| !stream.blocks.is_empty()) {
+            stripe.blocks[stream.column] = stream.blocks.pop_front();
+            stream.buffers.iter().for_each(|it| _ = it.send(spare.pop().unwrap_or_default()));
+        }
+        self.needed += 1;
+        Ok(())
     }
 
     fn bytes(&mut self, _: Head) -> Result<&[u8], Failure> {

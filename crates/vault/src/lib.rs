@@ -1,4 +1,4 @@
-//! A machine's store of checkpoint files, and their transfer between machines.
+//! The checkpoints that a machine keeps, in memory or in its store, and their transfer between machines.
 //!
 //! A checkpoint is a blob here, of which only the tails are told apart. All work happens on the vault's own threads, and its outcome
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
@@ -6,7 +6,6 @@
 
 mod block;
 mod block_writer;
-mod buffers;
 mod caching_engine;
 mod calls;
 mod checksums;
@@ -14,6 +13,10 @@ mod code;
 mod copy;
 mod deposit;
 mod direct_writer;
+mod disk_writer;
+mod eviction;
+mod expansion;
+mod feed;
 mod fetch;
 mod frugal_writer;
 mod fullness;
@@ -22,9 +25,12 @@ pub mod fuzz;
 mod gather;
 mod loan;
 mod message;
-#[expect(unsafe_code, reason = "lets the kernel take idle memory")]
+#[expect(unsafe_code, reason = "maps memory")]
 mod page;
+mod pages;
+mod pass;
 mod patience;
+mod pool;
 mod preparer;
 #[expect(unsafe_code, reason = "sets the scheduling policy")]
 mod priority;
@@ -41,13 +47,12 @@ mod throttle;
 mod unchanged;
 mod vault;
 mod waiting;
-mod window;
 mod write_queue;
 
-pub use buffers::Allowance;
 pub use checksums::Checksums;
 pub use patience::{Progress, with_patience};
 pub use priority::confine_background;
+pub use pool::Allowance;
 pub use vault::Vault;
 
 use regrow_protocol::{CheckpointId, CopyId, Destination, MachineId, Share};
@@ -65,14 +70,9 @@ pub trait Source: Send + Sync {
     /// Fills all of `buf`.
     fn read_at(&self, buf: &mut [u8], offset: u64) -> io::Result<()>;
 
-    /// Where most of the bytes lie, if in a file. The vault then need not copy them to send them.
-    fn stretch(&self) -> Option<Stretch> {
+    /// Lets a vault that has an earlier revision of the same capture do without the image.
+    fn capture(&self) -> Option<Capture> {
         None
-    }
-
-    /// How many of its first bytes describe it. They are counted with the tails.
-    fn head_len(&self) -> u64 {
-        0
     }
 
     /// What its last bytes are, in order. A vault is not sent those that it has from an earlier checkpoint.
@@ -88,10 +88,19 @@ pub struct Tail {
     pub range: Range<u64>,
 }
 
-/// A range of a [`Source`], which is also the start of a file.
-pub struct Stretch {
-    pub range: Range<u64>,
-    pub file: File,
+/// Two sources with the same of these have the same bytes in `image`. Those before it describe a source, and are counted with its tails.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Capture {
+    pub id: u64,
+    pub image: Range<u64>,
+}
+
+/// What a vault holds, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holdings {
+    pub in_memory: u64,
+    /// What each rank's largest copy takes, wherever it is, with about what its next will add.
+    pub two_generations: u64,
 }
 
 /// What a vault has moved, in bytes as they were on the wire and on the disk.
@@ -139,7 +148,7 @@ impl From<Place> for Holder {
 /// In `to` and `from`, `None` is this machine.
 #[derive(Debug)]
 pub enum Event {
-    /// This machine now holds the checkpoint: its bytes and its name are synced. A repeated deposit
+    /// This machine now holds the checkpoint: it is in memory, or its bytes and its name are synced. A repeated deposit
     /// replaces the copy, and arrives again.
     Arrived(CopyId),
     /// A deposit, forward or rebuild from this machine failed. If only the last word was lost, it has arrived.
@@ -154,7 +163,7 @@ pub enum Event {
         reason: String,
     },
     /// `file` held exactly the checkpoint, and nothing that the vault does later affects it. It is only for reading.
-    /// It may be on a disk, so whatever is read from it must be checked against `checksums`.
+    /// Unless it is sealed against writes it may be on a disk, and whatever is read from it must then be checked against `checksums`.
     Fetched {
         id: CheckpointId,
         from: Option<MachineId>,
@@ -192,6 +201,8 @@ enum Failure {
     OfHolder(Option<MachineId>, Box<Failure>),
     #[error("the other vault sent something unexpected")]
     Unexpected,
+    #[error("the vault has closed")]
+    Closed,
     #[error("the transfer was abandoned")]
     Abandoned,
     #[error("cannot start a thread: {0}")]

@@ -1,7 +1,7 @@
 //! What two vaults say to each other. Each transfer has a connection of its own.
 //!
 //! ```text
-//! Deposit ->  <- Has ...  <- Ready    blocks of the missing tails ->  blocks of all before the tails ->  <- Stored
+//! Deposit ->  <- Has ...  <- Ready    blocks of all before the tails ->  blocks of the missing tails ->  <- Stored
 //! Fetch ->    <- Sending  <- blocks
 //! ```
 //!
@@ -14,13 +14,16 @@ use crate::throttle::Throttle;
 use crate::{Failure, Tail, code};
 use regrow_compress::at_least;
 use regrow_protocol::CopyId;
-use regrow_transport::{Bare, Connection};
+use regrow_transport::Connection;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// Of so many unchanged blocks in a row the other vault is told together. It must not lose patience meanwhile.
+const UNCHANGED_AT_ONCE: usize = 64;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message<'a> {
@@ -62,11 +65,20 @@ pub struct Channel {
     pub throttle: Option<Throttle>,
     /// The bytes of the blocks that have been sent.
     pub sent: u64,
+    /// Something is queued that should not wait for the next block.
+    is_behind: bool,
 }
 
 impl Channel {
     pub fn new(connection: Connection, patience: Duration, calls: &Calls) -> Channel {
-        Channel { listing: calls.list(&connection), connection, patience, throttle: None, sent: 0 }
+        Channel {
+            listing: calls.list(&connection),
+            connection,
+            patience,
+            throttle: None,
+            sent: 0,
+            is_behind: false,
+        }
     }
 
     /// Gives a way to ask, from any thread, whether the other vault may still be there.
@@ -88,11 +100,39 @@ impl Channel {
         self.connection.flush_timeout(self.patience).map_err(|error| self.explain(error))
     }
 
-    pub fn send_block(&mut self, head: Head, bytes: Bare<'_>) -> Result<(), Failure> {
+    /// Sends the block with this number, or that it is unchanged, as far as that needs no waiting.
+    pub fn offer(&mut self, number: usize, block: Option<(Head, &[u8])>) -> Result<(), Failure> {
+        let Some((head, bytes)) = block else {
+            self.queue(&Message::Unchanged);
+            self.is_behind |= number.is_multiple_of(UNCHANGED_AT_ONCE);
+            return Ok(());
+        };
         self.throttle.iter_mut().for_each(|throttle| throttle.adjust(&self.connection));
         self.sent += head.len as u64;
         self.queue(&Message::Block(head));
-        self.connection.send_bare(bytes, self.patience).map_err(|error| self.explain(error))
+        self.is_behind = !self.connection.send_bare(bytes).map_err(|error| self.explain(error))?;
+        Ok(())
+    }
+
+    /// Says whether the kernel has taken what was offered, by the end of `limit` at the latest.
+    pub fn drain(&mut self, limit: Duration) -> Result<bool, Failure> {
+        match if self.is_behind { self.connection.flush_timeout(limit) } else { Ok(()) } {
+            Ok(()) => self.is_behind = false,
+            Err(regrow_transport::Error::TimedOut) => {}
+            Err(error) => return Err(self.explain(error)),
+        }
+        Ok(!self.is_behind)
+    }
+
+    pub fn backlog(&self) -> u64 {
+        self.connection.backlog()
+    }
+
+    /// The other vault may have many blocks to sync.
+    pub fn await_stored(&mut self) -> Result<(), Failure> {
+        self.throttle = None;
+        self.patience *= 4;
+        if self.receive()? == Message::Stored { Ok(()) } else { Err(Failure::Unexpected) }
     }
 
     fn receive_block(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
@@ -117,10 +157,6 @@ impl Channel {
 
     pub fn receive(&mut self) -> Result<Message<'_>, Failure> {
         decode(self.connection.recv_timeout(self.patience)?)
-    }
-
-    pub fn expect(&mut self, expected: &Message<'_>) -> Result<(), Failure> {
-        if self.receive()? == *expected { Ok(()) } else { Err(Failure::Unexpected) }
     }
 
     /// Tells the other vault why its transfer ended, if it can still hear.

@@ -1,231 +1,213 @@
 //! Turns a source into the blocks of its copies, a stripe at a time, while that is in the core's cache.
 //!
-//! A stripe is first *surveyed*, which tells whether a vault has its block already. Only if some vault has not is it *packed*:
-//! compressed, and given its parity. The outcome depends on nothing but the source's bytes, so shares that are made at different
+//! A block is first *surveyed*, which tells whether a vault has it already. Only if some vault has not is it *packed*:
+//! compressed, and given its parity. The bytes depend on nothing but the capture's, so shares that are made at different
 //! times or on different machines fit together.
 
-use crate::Failure;
 use crate::block::{BLOCK, Digest, Head, Shape};
 use crate::code::Encoder;
 use crate::stored_file::aligned;
-use crate::window::Cursor;
+use crate::{Capture, Failure};
 use regrow_compress::{Codec, compress_zeroes};
-use std::ops::Range;
+use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
 /// A shorter source is sent in full, which costs less than reading its earlier copy.
 const LEAST_DIGESTED: u64 = 8 << 20;
 
-/// The checksum of each block of a source that has been surveyed, unless it is all zeroes.
-pub type History = Arc<[OnceLock<u32>]>;
-
 /// Fills a buffer from an offset in the source.
 pub type Read<'a> = &'a dyn Fn(&mut [u8], u64) -> Result<(), Failure>;
 
+#[derive(Clone, Copy)]
+struct Survey {
+    checksum: u32,
+    is_zero: bool,
+    digest: Digest,
+}
+
+/// Of each whole block of a source.
+type Surveys = Arc<[OnceLock<Survey>]>;
+
 /// What is known of a source as a whole.
+#[derive(Default)]
 pub struct Profile {
+    capture: Option<Capture>,
     /// The bytes before the tails that whole copies share, which are never compressed. `None` if there are no such tails.
     tails_at: Option<u64>,
     length: u64,
+    /// Random. The names of its blocks are made from it.
+    name: u128,
     is_worthwhile: OnceLock<bool>,
     /// Held while that is found out.
     sampling: Mutex<()>,
-    pub history: History,
-    /// That of the rank's last checkpoint.
-    earlier: History,
+    surveys: Surveys,
+    /// Those of the rank's last capture.
+    earlier: Surveys,
 }
 
-/// One deposit's part in the work on a source.
-pub struct Seat {
-    pub shape: Shape,
-    pub profile: Arc<Profile>,
-    pub cursor: Cursor<Mutex<Stripe>>,
-}
-
-#[derive(Default)]
-pub struct Stripe {
-    /// The numbers of the source's blocks that it is of.
-    blocks: Range<usize>,
-    /// Of those and then of the parity. Until it is packed, they are of the blocks as the source has them.
-    heads: Vec<Head>,
-    is_packed: bool,
-    bodies: Bodies,
-}
-
-/// That of a block which can be sent from a file is empty. No lock is held while one is sent, since that may hang.
-type Bodies = Arc<Vec<Vec<u8>>>;
-
-pub struct Preparer<'a> {
-    seat: &'a Seat,
-    /// The bytes of the source that the kernel can send from a file. Others may be dear to read again, and so are kept.
-    in_file: Range<u64>,
+pub struct Preparer {
+    profile: Arc<Profile>,
+    shape: Shape,
     codec: Codec,
     encoder: Encoder,
-    /// The blocks that were last read, their bytes and their numbers. Some processors copy far slower to a place that is not aligned.
+    /// The blocks of the stripe as the source has them. Some processors copy far slower to a place that is not aligned.
     buffer: Vec<u8>,
-    len: usize,
-    buffered: Range<usize>,
-    /// The bodies of the stripe that was last packed, and the column and number of this deposit's block.
-    packed: Option<(Bodies, usize, usize)>,
-    /// For a stripe that has no place in the window.
-    own: Arc<Mutex<Stripe>>,
-}
-
-/// Where the bytes of a packed block are.
-pub enum Body<'a> {
-    /// At this offset in the source, within its file.
-    Source(u64),
-    Memory(&'a [u8]),
+    /// Of those and then of the parity, where they are needed.
+    heads: Vec<Head>,
+    /// Empty for a block that is stored as it is.
+    bodies: Vec<Vec<u8>>,
 }
 
 impl Profile {
-    pub fn new(length: u64, tails_at: Option<u64>, earlier: History) -> Profile {
-        let history = (0..Shape::whole(length).blocks()).map(|_| OnceLock::new()).collect();
-        Profile {
-            tails_at,
-            length,
-            is_worthwhile: OnceLock::new(),
-            sampling: Mutex::default(),
-            history,
-            earlier,
+    /// `last` is that of the rank's last source. If that was of the same capture, vaults may have the image already.
+    pub fn new(length: u64, tails_at: Option<u64>, capture: Option<Capture>, last: &Profile) -> Profile {
+        let surveys: Surveys = (0..length / BLOCK as u64).map(|_| OnceLock::new()).collect();
+        let (is_worthwhile, mut earlier) = (OnceLock::new(), Arc::clone(&last.surveys));
+        if let Some(Capture { image, .. }) = capture.as_ref().filter(|_| capture == last.capture) {
+            earlier = Arc::clone(&last.earlier);
+            if let Some(&known) = last.is_worthwhile.get() {
+                is_worthwhile.get_or_init(|| known);
+                for number in image.start.div_ceil(BLOCK as u64) as usize..image.end as usize / BLOCK {
+                    last.surveys[number].get().into_iter().for_each(|&it| _ = surveys[number].set(it));
+                }
+            }
         }
+        let (name, sampling) = (u128::from_le_bytes(regrow_transport::random()), Mutex::default());
+        Profile { capture, tails_at, length, name, is_worthwhile, sampling, surveys, earlier }
+    }
+
+    /// Finds out whether the source is worth compressing. That must come before any of it is prepared.
+    pub fn sample(&self, read: Read) -> Result<(), Failure> {
+        let _sampling = self.sampling.lock().unwrap();
+        if self.is_worthwhile.get().is_none() {
+            let length = self.tails_at.unwrap_or(self.length);
+            let _ = self.is_worthwhile.set(Codec::default().is_worthwhile(length, read)?);
+        }
+        Ok(())
     }
 
     fn is_before_tails(&self, number: usize, size: usize) -> bool {
         self.tails_at.is_none_or(|at| (number * BLOCK + size) as u64 <= at)
     }
 
-    /// A digest costs six times what a checksum does, so a block that changed last time gets none.
-    fn survey(&self, number: usize, bytes: &[u8]) -> Head {
-        let head = Head::of(bytes);
-        if let Some(noted) = self.history.get(number).filter(|_| compress_zeroes(bytes).is_none()) {
-            let _ = noted.set(head.checksum);
-        }
-        let earlier = self.earlier.get(number).and_then(OnceLock::get);
-        let is_steady = self.length >= LEAST_DIGESTED && earlier.is_none_or(|&it| it == head.checksum);
-        // These decide how the bytes are stored, and parity is of what is stored.
-        let form = [self.is_before_tails(number, bytes.len()), self.is_worthwhile.get() == Some(&true)];
-        Head { digest: is_steady.then(|| digest(bytes, &form.map(u8::from))), ..head }
+    /// The last block of a whole copy may be only a part of the same block of the shares.
+    fn place(&self, number: usize, size: usize) -> Option<&OnceLock<Survey>> {
+        self.surveys.get(number).filter(|_| size == BLOCK)
+    }
+
+    /// Digesting costs six times what a checksum does, so a block that changed last time only gets a name that no other has.
+    fn survey(&self, number: usize, bytes: &[u8]) -> Result<Survey, Failure> {
+        let checksum = crc32fast::hash(bytes);
+        let new = || {
+            let earlier = self.earlier.get(number).and_then(OnceLock::get).filter(|it| !it.is_zero);
+            let is_steady = self.length >= LEAST_DIGESTED && earlier.is_none_or(|it| it.checksum == checksum);
+            let is_zero = compress_zeroes(bytes).is_some();
+            // These decide how the bytes are stored, and parity is of what is stored.
+            let is_worthwhile = self.is_worthwhile.get() == Some(&true);
+            let form = [self.is_before_tails(number, bytes.len()), is_worthwhile, is_zero].map(u8::from);
+            let digest = match is_steady {
+                true if is_zero => digest(&bytes.len().to_le_bytes(), form),
+                true => digest(bytes, form),
+                false => (self.name ^ ((number as u128) << 64 | bytes.len() as u128)).to_le_bytes(),
+            };
+            Survey { checksum, is_zero, digest }
+        };
+        let survey = self.place(number, bytes.len()).map_or_else(new, |place| *place.get_or_init(new));
+        let changed = || Failure::Read(io::Error::other("it has changed since it was captured"));
+        (survey.checksum == checksum).then_some(survey).ok_or_else(changed)
     }
 }
 
-fn digest(bytes: &[u8], suffix: &[u8; 2]) -> Digest {
-    let hash = blake3::Hasher::new().update(bytes).update(suffix).finalize();
+fn digest(bytes: &[u8], suffix: [u8; 3]) -> Digest {
+    let hash = blake3::Hasher::new().update(bytes).update(&suffix).finalize();
     *hash.as_bytes().first_chunk().expect("a hash is longer")
 }
 
-impl<'a> Preparer<'a> {
-    pub fn new(seat: &'a Seat, in_file: Range<u64>, read: Read) -> Result<Preparer<'a>, Failure> {
-        let (profile, mut codec) = (&seat.profile, Codec::default());
-        let _sampling = profile.sampling.lock().unwrap();
-        if profile.is_worthwhile.get().is_none() {
-            let length = profile.tails_at.unwrap_or(profile.length);
-            let _ = profile.is_worthwhile.set(codec.is_worthwhile(length, read)?);
-        }
-        let (encoder, buffer, own) = Default::default();
-        Ok(Preparer { seat, in_file, codec, encoder, buffer, len: 0, buffered: 0..0, packed: None, own })
+impl Preparer {
+    pub fn new(profile: Arc<Profile>, shape: Shape) -> Preparer {
+        let ((data, parity), (codec, encoder, buffer)) = (shape.code(), Default::default());
+        let (heads, bodies) = (vec![Head::of(&[]); data + parity], vec![Vec::new(); data + parity]);
+        Preparer { profile, shape, codec, encoder, buffer, heads, bodies }
     }
 
-    /// The digest of this deposit's block of a stripe.
-    pub fn digest(&mut self, number: usize, read: Read) -> Result<Option<Digest>, Failure> {
-        self.prepare(number, false, read).map(|head| head.digest)
-    }
-
-    pub fn pack(&mut self, number: usize, read: Read) -> Result<Head, Failure> {
-        self.prepare(number, true, read)
-    }
-
-    /// Where the block that was last packed is.
-    pub fn body(&self) -> Body<'_> {
-        let (bodies, column, number) = self.packed.as_ref().expect("a block has been packed");
-        match &bodies[*column][..] {
-            [] => Body::Source((number * BLOCK) as u64),
-            bytes => Body::Memory(bytes),
-        }
-    }
-
-    fn prepare(&mut self, number: usize, is_to_pack: bool, read: Read) -> Result<Head, Failure> {
-        let Seat { shape, cursor, .. } = self.seat;
-        let ((data, parity), column) = (shape.code(), shape.column());
-        self.packed = None;
-        let (slot, first) = (cursor.advance_to(number), number * data);
-        // One that is on its own needs no other block, unless it is of parity.
-        let (blocks, parity, column) = match slot {
-            None if column < data => (first + column..first + column + 1, 0, 0),
-            _ => (first..first + data, parity, column),
+    /// `takers` are the columns that vaults take, each with the digest of the block that its vault has there.
+    pub fn prepare(
+        &mut self,
+        stripe: usize,
+        takers: &[(usize, Option<Digest>)],
+        read: Read,
+    ) -> Result<(), Failure> {
+        let Preparer { profile, shape, codec, heads, bodies, .. } = self;
+        let (data, first) = (shape.code().0, stripe * shape.code().0);
+        let buffer = aligned(&mut self.buffer, (data * BLOCK).min(shape.length as usize));
+        let empty = std::iter::repeat_with(<&mut [u8]>::default);
+        let places = buffer.chunks_mut(BLOCK).chain(empty).zip(first..first + data);
+        let mut blocks = Vec::from_iter(places.map(|(it, number)| (&mut it[..shape.size(number)], false)));
+        let mut load = |column: usize| {
+            let (bytes, is_loaded) = &mut blocks[column];
+            if std::mem::replace(is_loaded, true) {
+                return Ok(None);
+            }
+            read(bytes, shape.length.min(((first + column) * BLOCK) as u64))?;
+            profile.survey(first + column, bytes).map(Some)
         };
-        let slot = slot.unwrap_or_else(|| Arc::clone(&self.own));
-        let stripe = &mut *slot.lock().unwrap();
-        if stripe.blocks != blocks {
-            self.load(&blocks, read)?;
-            self.survey(stripe, parity);
-        }
-        // A block with no digest will be needed, and is in this core's cache now.
-        if !stripe.is_packed && (is_to_pack || stripe.heads.iter().any(|head| head.digest.is_none())) {
-            self.load(&blocks, read)?;
-            self.pack_all(stripe);
-        }
-        if is_to_pack {
-            self.packed = Some((Arc::clone(&stripe.bodies), column, blocks.start + column));
-        }
-        Ok(stripe.heads[column])
-    }
 
-    fn load(&mut self, blocks: &Range<usize>, read: Read) -> Result<(), Failure> {
-        if std::mem::take(&mut self.buffered) != *blocks {
-            self.len = blocks.clone().map(|number| self.seat.shape.size(number)).sum();
-            read(
-                aligned(&mut self.buffer, self.len),
-                self.seat.shape.length.min((blocks.start * BLOCK) as u64),
-            )?;
+        let needs = |takers: &[(usize, _)], column| takers.iter().any(|it| it.0 == column || it.0 >= data);
+        for column in (0..data).filter(|&column| needs(takers, column)) {
+            let len = shape.size(first + column);
+            let Survey { checksum, digest, .. } =
+                match profile.place(first + column, len).and_then(OnceLock::get) {
+                    Some(&known) => known,
+                    None => load(column)?.expect("it is the first load"),
+                };
+            heads[column] = Head { len, checksum, digest: Some(digest) };
         }
-        self.buffered = blocks.clone();
+        let (heads, parity_heads) = heads.split_at_mut(data);
+        if needs(takers, data) {
+            let digests = Vec::from_iter(heads.iter().filter_map(|head| head.digest));
+            let digest = Some(digest(digests.as_flattened(), [u8::MAX; 3]));
+            parity_heads.iter_mut().for_each(|head| head.digest = digest);
+        }
+
+        let digest_of = |column: usize| heads.get(column).unwrap_or_else(|| &parity_heads[0]).digest;
+        let lacking =
+            Vec::from_iter(takers.iter().copied().filter(|&(column, has)| has != digest_of(column)));
+        let columns = (0..data).filter(|&column| needs(&lacking, column));
+        columns.clone().try_for_each(|column| load(column).map(drop))?;
+        let (bodies, parity) = bodies.split_at_mut(data);
+        for column in columns {
+            let bytes = &*blocks[column].0;
+            let compressed = match profile.is_worthwhile.get() {
+                _ if !profile.is_before_tails(first + column, bytes.len()) => None,
+                Some(true) => codec.compress(bytes),
+                _ => compress_zeroes(bytes),
+            };
+            compressed.unwrap_or_default().clone_into(&mut bodies[column]);
+            if let Some(body) = compressed {
+                heads[column] = Head { digest: heads[column].digest, ..Head::of(body) };
+            }
+        }
+        if needs(&lacking, data) {
+            let stored = |column: usize| match &bodies[column][..] {
+                [] => (heads[column], &*blocks[column].0),
+                body => (heads[column], body),
+            };
+            self.encoder.encode(&Vec::from_iter((0..data).map(stored)), parity);
+            for (head, body) in parity_heads.iter_mut().zip(parity) {
+                *head = Head { digest: head.digest, ..Head::of(body) };
+            }
+        }
         Ok(())
     }
 
-    fn survey(&mut self, stripe: &mut Stripe, parity: usize) {
-        let blocks = numbered(&self.buffered, aligned(&mut self.buffer, self.len));
-        let mut heads = Vec::from_iter(blocks.map(|(number, bytes)| self.seat.profile.survey(number, bytes)));
-        let digests: Option<Vec<_>> = heads.iter().map(|head| head.digest).collect();
-        let digest = digests.map(|digests| digest(digests.as_flattened(), &[u8::MAX; 2]));
-        heads.resize(heads.len() + parity, Head { digest, ..Head::of(&[]) });
-        (stripe.blocks, stripe.heads, stripe.is_packed) = (self.buffered.clone(), heads, false);
-    }
-
-    fn pack_all(&mut self, stripe: &mut Stripe) {
-        let (profile, data) = (&self.seat.profile, self.buffered.len());
-        let bodies = Arc::make_mut(&mut stripe.bodies);
-        bodies.resize(stripe.heads.len(), Vec::new());
-        let ((bodies, parity), (heads, parity_heads)) =
-            (bodies.split_at_mut(data), stripe.heads.split_at_mut(data));
-        let mut stored = Vec::new();
-        for (((number, bytes), head), body) in
-            numbered(&self.buffered, aligned(&mut self.buffer, self.len)).zip(heads).zip(bodies)
-        {
-            let compressed = match profile.is_worthwhile.get() {
-                _ if !profile.is_before_tails(number, bytes.len()) => None,
-                Some(true) => self.codec.compress(bytes),
-                _ => compress_zeroes(bytes),
-            };
-            let start = (number * BLOCK) as u64;
-            let is_in_file = self.in_file.start <= start && start + bytes.len() as u64 <= self.in_file.end;
-            compressed.unwrap_or(if is_in_file { &[] } else { bytes }).clone_into(body);
-            if compressed.is_some() {
-                *head = Head { digest: head.digest, ..Head::of(body) };
+    /// The block of a taker of the last stripe, unless its vault has that.
+    pub fn block(&mut self, (column, has): (usize, Option<Digest>)) -> Option<(Head, &[u8])> {
+        let head = Some(self.heads[column]).filter(|head| head.digest != has)?;
+        Some(match &self.bodies[column][..] {
+            [] if head.len > 0 => {
+                (head, &aligned(&mut self.buffer, column * BLOCK + head.len)[column * BLOCK..])
             }
-            stored.push((*head, if body.is_empty() { bytes } else { &body[..] }));
-        }
-        if !parity.is_empty() {
-            self.encoder.encode(&stored, parity);
-        }
-        for (head, body) in parity_heads.iter_mut().zip(parity) {
-            *head = Head { digest: head.digest, ..Head::of(body) };
-        }
-        stripe.is_packed = true;
+            body => (head, body),
+        })
     }
-}
-
-/// Each of the blocks in a buffer. Those beyond the source's end are empty.
-fn numbered<'a>(numbers: &Range<usize>, buffer: &'a [u8]) -> impl Iterator<Item = (usize, &'a [u8])> {
-    numbers.clone().zip(buffer.chunks(BLOCK).chain(std::iter::repeat(&[][..])))
 }

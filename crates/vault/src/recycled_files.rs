@@ -38,7 +38,16 @@ impl RecycledFiles {
 
     /// Says whether there was any to delete.
     pub fn delete(&self, of: impl Fn(Rank) -> bool) -> bool {
-        let deleted: Vec<_> = self.0.lock().unwrap().extract_if(|&rank, _| of(rank)).collect();
+        self.delete_if(|rank, _| of(rank))
+    }
+
+    /// Likewise for those in memory, whose pages go back to the pool.
+    pub fn free(&self, of: impl Fn(Rank) -> bool) -> bool {
+        self.delete_if(|rank, copy| of(rank) && copy.files[0].is_in_memory())
+    }
+
+    fn delete_if(&self, which: impl Fn(Rank, &Synced) -> bool) -> bool {
+        let deleted: Vec<_> = self.0.lock().unwrap().extract_if(|&rank, it| which(rank, &it.1)).collect();
         !deleted.is_empty()
     }
 }

@@ -1,6 +1,6 @@
 //! Checks the stored copies in the background, so that damage is found while there are others to repair it from.
 //!
-//! A pass reads every copy from the disk, [`BURST`] blocks at each beat, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
+//! A pass reads every copy from the memory or the disk, [`BURST`] blocks at each beat, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
 //! length of every copy are checked each [`CHECK_NAMES_EVERY`], which needs no reading.
 //!
 //! Only a copy that is proved wrong is given up. One that the disk will not deliver may be the last, and the disk may
@@ -63,7 +63,7 @@ impl Scrubber<'_> {
             let buffer = &mut self.buffer;
             let checked = attempt(self.store, id, |copy| {
                 let checked =
-                    copy.all_files().nth(file).map(|file| file.check_on_disk(block..block + SLICE, buffer));
+                    copy.all_files().nth(file).map(|file| file.check_blocks(block..block + SLICE, buffer));
                 if checked.is_none() {
                     copy.set_in_doubt(false);
                 }
@@ -86,7 +86,7 @@ impl Scrubber<'_> {
             for block in (0..).step_by(SLICE) {
                 let buffer = &mut self.buffer;
                 let Some((id, _)) = store.latest_like(replaced, has_segments) else { return };
-                let check = |segment: &StoredFile| segment.check_on_disk(block..block + SLICE, buffer);
+                let check = |segment: &StoredFile| segment.check_blocks(block..block + SLICE, buffer);
                 let Some(Some(len @ 1..)) =
                     attempt(store, id, |copy| copy.all_files().nth(file).map(check).transpose())
                 else {

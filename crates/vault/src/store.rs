@@ -1,16 +1,16 @@
 //! What the vault's threads share: the copies that it holds, and the way to other vaults.
 
 use crate::block::{Blocks, Digest};
-use crate::buffers::Buffers;
 use crate::calls::Calls;
 use crate::copy::{Reading, Synced};
 use crate::fullness::Fullness;
-use crate::message::{Channel, Message};
+use crate::message::Channel;
+use crate::pool::Pool;
 use crate::store_dir::StoreDir;
 use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
 use crate::waiting::Waiting;
-use crate::{Event, Failure, Traffic};
+use crate::{Event, Failure, Holdings, Traffic};
 use regrow_protocol::{CopyId, MachineId, Rank};
 use regrow_transport::{Connection, Credentials, dial};
 use rustix::net::sockopt;
@@ -23,8 +23,6 @@ use std::time::{Duration, Instant};
 const ANSWER: Duration = Duration::from_secs(10);
 /// How long the readers of a superseded copy get before its file is given up.
 const LAST_READ: Duration = Duration::from_secs(2);
-/// Of so many unchanged blocks in a row the other vault is told together. It must not lose patience meanwhile.
-const UNCHANGED_AT_ONCE: usize = 64;
 /// The kernel doubles it.
 const FRUGAL_SOCKET: usize = 192 << 10;
 
@@ -45,7 +43,7 @@ pub struct Store {
     pub calls: Calls,
     pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
-    pub buffers: Buffers,
+    pub pool: Arc<Pool>,
     pub writers: Arc<ThreadPool>,
     pub credentials: Credentials,
     pub patience: Duration,
@@ -66,6 +64,26 @@ impl Store {
 
     pub fn is_hung(&self) -> bool {
         self.scrubber.has_lasted(self.read_patience())
+    }
+
+    pub fn hangs_under(&self, copy: &Synced) -> bool {
+        self.is_hung() && !copy.is_in_memory()
+    }
+
+    pub fn noting_refusal<T>(&self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        if let Err(Failure::Write(error)) = &outcome {
+            self.fullness.note_failure(error);
+        }
+        outcome
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let mut by_rank = HashMap::new();
+        for (id, copy) in self.held.lock().unwrap().iter() {
+            let bytes = by_rank.entry(id.checkpoint.rank).or_insert(0);
+            *bytes = copy.size_with_successor().max(*bytes);
+        }
+        Holdings { in_memory: self.pool.held(), two_generations: by_rank.values().sum() }
     }
 
     pub fn hold(&self, id: CopyId, copy: Synced) {
@@ -184,10 +202,10 @@ impl Store {
     ) -> Result<(), Failure> {
         for number in first..blocks.shape().blocks() {
             self.while_open()?;
-            match blocks.advance_if_changed(number, digests)? {
-                Some(head) => blocks.send(head, channel)?,
-                None if number.is_multiple_of(UNCHANGED_AT_ONCE) => channel.send(&Message::Unchanged)?,
-                None => channel.queue(&Message::Unchanged),
+            let head = blocks.advance_if_changed(number, digests)?;
+            channel.offer(number, head.map(|head| blocks.bytes(head).map(|it| (head, it))).transpose()?)?;
+            if !channel.drain(channel.patience)? {
+                return Err(regrow_transport::Error::TimedOut.into());
             }
         }
         channel.flush()
@@ -213,7 +231,7 @@ impl Store {
     }
 
     pub fn channel(&self, connection: Connection, patience: Duration) -> Channel {
-        if self.buffers.is_frugal() {
+        if self.pool.is_frugal() {
             // They would grow to several MiB each, which a control group of version 2 counts. A failure leaves them so.
             let _ = sockopt::set_socket_send_buffer_size(&connection, FRUGAL_SOCKET);
             let _ = sockopt::set_socket_recv_buffer_size(&connection, FRUGAL_SOCKET);

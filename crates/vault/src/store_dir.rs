@@ -1,11 +1,7 @@
 //! The vault's directory, and the names of the files in it.
 
-use crate::Failure;
-use crate::block_writer::BlockWriter;
-use crate::direct_writer::Means;
 use crate::recycled_files::RecycledFiles;
-use crate::room::reserve;
-use crate::stored_file::{Index, StoredFile};
+use crate::room::{is_in_memory, reserve};
 use regrow_protocol::{Basis, CheckpointId};
 use rustix::fs::OFlags;
 use std::fs::{self, DirBuilder, DirEntry, File, Metadata, OpenOptions, Permissions, TryLockError};
@@ -20,8 +16,8 @@ use std::thread;
 const PREFIX: &str = "rank-";
 const PARTIAL: &str = "partial";
 const COMPLETE: &str = "checkpoint";
-pub const TAILS: &str = "tails";
-pub const UNCHANGED: &str = "unchanged";
+const TAILS: &str = "tails";
+const UNCHANGED: &str = "unchanged";
 const BLANK: &str = "blank";
 /// Names a file that is only a trial.
 const NO_CHECKPOINT: CheckpointId =
@@ -29,6 +25,14 @@ const NO_CHECKPOINT: CheckpointId =
 
 /// Freeing a file's pages takes a core 30 ms for 256 MiB, and the job's end waits for it.
 const SWEEPERS: usize = 8;
+
+/// What a file is to its copy.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Own,
+    Tails,
+    Unchanged,
+}
 
 pub struct StoreDir {
     path: PathBuf,
@@ -38,14 +42,17 @@ pub struct StoreDir {
     /// whose directory has been moved away never names a file of the one that has taken its place.
     serial: AtomicU64,
     closed: AtomicBool,
+    pub is_in_memory: bool,
     pub recycled_files: RecycledFiles,
 }
 
 impl StoreDir {
     pub fn open(path: &Path) -> io::Result<StoreDir> {
+        let directory = claim(path)?;
         let store_dir = StoreDir {
             path: path.into(),
-            directory: Mutex::new(claim(path)?),
+            is_in_memory: is_in_memory(&directory)?,
+            directory: Mutex::new(directory),
             serial: (RandomState::new().hash_one(0) >> 16).into(),
             closed: false.into(),
             recycled_files: RecycledFiles::default(),
@@ -92,6 +99,7 @@ impl StoreDir {
             path,
             directory,
             serial: 0.into(),
+            is_in_memory: false,
             closed: false.into(),
             recycled_files: RecycledFiles::default(),
         }
@@ -149,22 +157,14 @@ impl StoreDir {
         Ok((file, Name(path)))
     }
 
-    /// Makes room for a checkpoint, so that a full disk fails before anything is sent.
-    /// Nobody knows yet how well it will compress.
-    pub fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
-        let reused =
-            self.recycled_files.take(id.rank).and_then(|recycled| self.reuse(recycled, id, length).ok());
-        self.make_room(reused.map_or_else(|| self.create(id), Ok), length, COMPLETE)
-    }
-
-    /// The same for a segment, whose name will end in `extension`.
-    pub fn begin_segment(
-        &self,
-        id: CheckpointId,
-        length: u64,
-        extension: &'static str,
-    ) -> Result<Partial<'_>, Failure> {
-        self.make_room(self.create(id), length, extension)
+    pub fn begin(&self, id: CheckpointId, kind: Kind, length: u64) -> io::Result<Partial<'_>> {
+        let recycled = (kind == Kind::Own).then(|| self.recycled_files.take(id.rank)).flatten();
+        let reused = recycled.and_then(|recycled| self.reuse(recycled, id, length).ok());
+        let (file, name) = reused.map_or_else(|| self.create(id), Ok)?;
+        reserve(&file, length).or_else(|error| {
+            if self.recycled_files.delete(|_| true) { reserve(&file, length) } else { Err(error) }
+        })?;
+        Ok(Partial { store_dir: self, file, name, kind })
     }
 
     pub fn space(&self) -> io::Result<rustix::fs::StatVfs> {
@@ -175,23 +175,6 @@ impl StoreDir {
     pub fn try_room(&self, length: u64) -> io::Result<()> {
         self.restore_directory()?;
         reserve(&tempfile::tempfile_in(&self.path)?, length)
-    }
-
-    fn make_room(
-        &self,
-        created: io::Result<(File, Name)>,
-        length: u64,
-        extension: &'static str,
-    ) -> Result<Partial<'_>, Failure> {
-        let (file, name) = created.map_err(Failure::Write)?;
-        reserve(&file, length)
-            .or_else(
-                |error| {
-                    if self.recycled_files.delete(|_| true) { reserve(&file, length) } else { Err(error) }
-                },
-            )
-            .map_err(Failure::Write)?;
-        Ok(Partial { store_dir: self, file, name, room: length, extension })
     }
 
     fn reuse(&self, mut name: Name, id: CheckpointId, length: u64) -> io::Result<(File, Name)> {
@@ -277,23 +260,22 @@ impl Drop for Name {
 /// A file that is not a copy yet.
 pub struct Partial<'a> {
     store_dir: &'a StoreDir,
-    file: File,
+    pub file: File,
     name: Name,
-    pub room: u64,
-    /// What its name will end in.
-    extension: &'static str,
+    kind: Kind,
 }
 
 impl Partial<'_> {
-    pub fn writer<'a>(&'a self, means: Means<'a>) -> Result<BlockWriter<'a>, Failure> {
-        BlockWriter::new(&self.file, self.room, means).map_err(Failure::Write)
-    }
-
-    /// Puts what its writer has written on the disk, and then its name.
-    pub fn sync(mut self, index: Index) -> io::Result<StoredFile> {
+    /// Puts what has been written on the disk, and then its name.
+    pub fn sync(mut self) -> io::Result<Name> {
         self.file.sync_all()?;
-        self.name.change_to(self.name.0.with_extension(self.extension))?;
+        let extension = match self.kind {
+            Kind::Own => COMPLETE,
+            Kind::Tails => TAILS,
+            Kind::Unchanged => UNCHANGED,
+        };
+        self.name.change_to(self.name.0.with_extension(extension))?;
         self.store_dir.directory().sync_all()?;
-        Ok(StoredFile::new(self.name, index))
+        Ok(self.name)
     }
 }

@@ -1,4 +1,4 @@
-//! A file of the store that has been written and synced.
+//! A file of blocks that is complete: in memory, or in the store and synced.
 //!
 //! It is blocks, some of them compressed, and nothing else. Lengths and checksums stay in memory, because
 //! no daemon ever trusts what an earlier one left: so nothing that is read from disk is parsed before it is checked, and
@@ -7,6 +7,7 @@
 use crate::Failure;
 use crate::block::Head;
 use crate::page::ReadBuffer;
+use crate::pages::Pages;
 use crate::store_dir::Name;
 use regrow_compress::at_least;
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -16,6 +17,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 /// What a read or write that passes by the page cache must be aligned to, in memory and in the file.
 pub const SECTOR: usize = 4096;
@@ -57,16 +59,58 @@ impl Index {
     }
 }
 
+#[derive(Clone)]
+pub enum Home {
+    Memory(Arc<Pages>),
+    Disk(Arc<Name>),
+}
+
+/// It stays readable if the file is moved meanwhile.
+pub enum Opened {
+    Memory(Arc<Pages>),
+    Disk(File),
+}
+
 /// The file goes with the last reference to this.
 pub struct StoredFile {
-    pub name: Name,
+    home: Mutex<Home>,
     pub index: Index,
     has_failed: AtomicBool,
 }
 
 impl StoredFile {
-    pub fn new(name: Name, index: Index) -> StoredFile {
-        StoredFile { name, index, has_failed: false.into() }
+    pub fn new(home: Home, index: Index) -> StoredFile {
+        StoredFile { home: Mutex::new(home), index, has_failed: false.into() }
+    }
+
+    fn home(&self) -> Home {
+        self.home.lock().unwrap().clone()
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        matches!(*self.home.lock().unwrap(), Home::Memory(_))
+    }
+
+    pub fn move_to(&self, home: Home) {
+        let left = std::mem::replace(&mut *self.home.lock().unwrap(), home);
+        drop(left);
+    }
+
+    /// Says whether it is now one that is only kept to be written over.
+    pub fn mark_as_blank(&mut self) -> bool {
+        match self.home.get_mut().unwrap() {
+            Home::Disk(name) => Arc::get_mut(name).is_some_and(|name| name.mark_as_blank().is_ok()),
+            Home::Memory(_) => true,
+        }
+    }
+
+    pub fn into_name(self) -> Option<Name> {
+        if let Home::Disk(name) = self.home.into_inner().unwrap() { Arc::into_inner(name) } else { None }
+    }
+
+    /// What it takes, wherever it is, or would take in memory.
+    pub fn size(&self) -> u64 {
+        if let Home::Memory(pages) = &*self.home.lock().unwrap() { pages.size() } else { self.index.end() }
     }
 
     /// Whether a new copy may rely on it.
@@ -74,19 +118,34 @@ impl StoredFile {
         !self.has_failed.load(Relaxed) && self.open().is_ok()
     }
 
-    pub fn open(&self) -> Result<File, Failure> {
-        let (file, found) = self.name.open(File::options().read(true)).map_err(|error| self.blame(error))?;
+    pub fn open(&self) -> Result<Opened, Failure> {
+        let name = match self.home() {
+            Home::Memory(pages) => return Ok(Opened::Memory(pages)),
+            Home::Disk(name) => name,
+        };
+        let (file, found) = name.open(File::options().read(true)).map_err(|error| self.blame(error))?;
         if found.len() != self.index.end() {
             return Err(self.blame(io::Error::other("its length is wrong")));
         }
-        Ok(file)
+        Ok(Opened::Disk(file))
     }
 
-    /// Reads and checks one block.
-    pub fn read<'a>(&self, file: &File, number: usize, buffer: &'a mut Vec<u8>) -> Result<&'a [u8], Failure> {
-        let bytes = at_least(buffer, self.index.head(number).len);
-        file.read_exact_at(bytes, self.index.start(number)).map_err(|error| self.blame(error))?;
-        self.check(number, bytes).map(|()| &*bytes)
+    /// Reads and checks one block. The buffer is used only for a disk.
+    pub fn read<'a>(
+        &self,
+        opened: &'a Opened,
+        number: usize,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], Failure> {
+        let bytes = match opened {
+            Opened::Memory(pages) => pages.block(number),
+            Opened::Disk(file) => {
+                let bytes = at_least(buffer, self.index.head(number).len);
+                file.read_exact_at(bytes, self.index.start(number)).map_err(|error| self.blame(error))?;
+                bytes
+            }
+        };
+        self.check(number, bytes).map(|()| bytes)
     }
 
     fn check(&self, number: usize, bytes: &[u8]) -> Result<(), Failure> {
@@ -96,16 +155,25 @@ impl StoredFile {
         Err(self.blame(io::Error::other(format!("the block at byte {} is wrong", self.index.start(number)))))
     }
 
-    /// Checks these blocks as the disk has them, and says how many of them there are.
+    /// Checks these blocks as the memory or the disk has them, and says how many of them there are.
     /// The page cache is neither trusted nor disturbed, where the file system allows that.
-    pub fn check_on_disk(&self, numbers: Range<usize>, buffer: &mut ReadBuffer) -> Result<usize, Failure> {
+    pub fn check_blocks(&self, numbers: Range<usize>, buffer: &mut ReadBuffer) -> Result<usize, Failure> {
         let numbers = numbers.start..numbers.end.min(self.index.blocks());
         if numbers.is_empty() {
             return Ok(0);
         }
+        let file = match self.open()? {
+            Opened::Disk(file) => file,
+            Opened::Memory(pages) => {
+                return numbers
+                    .clone()
+                    .try_for_each(|it| self.check(it, pages.block(it)))
+                    .map(|()| numbers.len());
+            }
+        };
         let first = self.index.start(numbers.start) / SECTOR as u64 * SECTOR as u64;
         let place = |number| (self.index.start(number) - first) as usize;
-        let (file, len) = (self.open()?, place(numbers.end));
+        let len = place(numbers.end);
         let aligned = buffer.bytes(len.next_multiple_of(SECTOR));
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
         let is_read = match file.read_at(aligned, first) {

@@ -185,9 +185,7 @@ impl TailReader {
 
 /// No block of tails is compressed.
 fn block_of(segment: &StoredFile, offset: u64) -> Result<Vec<u8>, Failure> {
-    let mut bytes = Vec::new();
-    segment.read(&segment.open()?, offset as usize / BLOCK, &mut bytes)?;
-    Ok(bytes)
+    segment.read(&segment.open()?, offset as usize / BLOCK, &mut Vec::new()).map(<[u8]>::to_vec)
 }
 
 /// The parts of a source's tails that a vault lacks, one after another.
@@ -210,7 +208,7 @@ impl<R: Fn(&mut [u8], u64) -> Result<(), Failure>> Missing<R> {
     }
 }
 
-impl<R: Fn(&mut [u8], u64) -> Result<(), Failure>> Blocks for Missing<R> {
+impl<R: Fn(&mut [u8], u64) -> Result<(), Failure> + Send> Blocks for Missing<R> {
     fn shape(&self) -> Shape {
         Shape::whole(self.length)
     }

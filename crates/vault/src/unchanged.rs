@@ -7,7 +7,8 @@
 //! ```
 //!
 //! A vault begins a deposit with the digests of the blocks that it has, and the sender leaves out those that match. So
-//! the sender needs to remember nothing. A copy's own file is never shared, since it is soon written over.
+//! the sender needs to remember nothing. A copy's own file is soon written over, and so is shared only with its *revisions*:
+//! the same capture with other tails.
 
 use crate::Failure;
 use crate::block::{Blocks, Digest};
@@ -41,14 +42,14 @@ pub struct Inheritance {
 impl Inheritance {
     /// Fills in the entries of the blocks that stay where they are. A segment is kept only while three quarters of it
     /// are needed, which bounds the room that is wasted.
-    pub fn new(earlier: &Synced, entries: &mut [Option<Entry>]) -> Inheritance {
+    pub fn new(earlier: &Synced, is_revision: bool, entries: &mut [Option<Entry>]) -> Inheritance {
         let len = |entry: &Entry| earlier.files[entry.file].index.head(entry.number).len as u64;
         let mut needed = vec![0; earlier.files.len()];
         for (_, old) in entries.iter().zip(&earlier.entries).filter(|(new, _)| new.is_none()) {
             needed[old.file] += len(old);
         }
         let (mut inheritance, mut places) = (Inheritance::default(), vec![None; needed.len()]);
-        for (old, segment) in earlier.files.iter().enumerate().skip(1) {
+        for (old, segment) in earlier.files.iter().enumerate().skip(usize::from(!is_revision)) {
             if needed[old] > segment.index.end() / 4 * 3 {
                 inheritance.segments.push(Arc::clone(segment));
                 places[old] = Some(inheritance.segments.len());

@@ -3,7 +3,7 @@
 use crate::calls::Calls;
 use crate::loan::Loan;
 use crate::message::Message;
-use crate::preparer::History;
+use crate::preparer::Profile;
 use crate::priority::Priority;
 use crate::scrub::scrub;
 use crate::store::Store;
@@ -11,7 +11,7 @@ use crate::store_dir::StoreDir;
 use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
 use crate::waiting::Waiting;
-use crate::{Allowance, Event, Failure, Holder, Place, Source, Traffic};
+use crate::{Allowance, Event, Failure, Holder, Holdings, Place, Source, Traffic};
 use regrow_huge_pages::warm;
 use regrow_protocol::{CheckpointId, CopyId, MachineId, Rank};
 use regrow_transport::{Connection, Credentials};
@@ -20,6 +20,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const STREAMS: usize = 4;
 /// Enough to keep a disk busy while one waits for a core.
 const WRITERS: usize = 3;
+const WARMERS: usize = 4;
 
 /// Only [`open`](Self::open) and [`close`](Self::close) ever wait for a disk or a peer.
 #[derive(Clone)]
@@ -39,7 +41,8 @@ pub struct Vault(Arc<Inner>);
 struct Inner {
     store: Arc<Store>,
     outgoing: Mutex<HashMap<Transfer, Arc<Outgoing>>>,
-    histories: Mutex<HashMap<Rank, History>>,
+    /// Of each rank's last source.
+    profiles: Mutex<HashMap<Rank, Arc<Profile>>>,
     depositors: Arc<ThreadPool>,
     rebuilders: Arc<ThreadPool>,
     fetchers: Arc<ThreadPool>,
@@ -52,6 +55,8 @@ struct Inner {
     receivers: Arc<ThreadPool>,
     deleters: Arc<ThreadPool>,
     warmers: Arc<ThreadPool>,
+    evicters: Arc<ThreadPool>,
+    is_evicting: AtomicBool,
     /// Drops cancelled sources. Freeing a large one takes a while, but must not wait for a disk.
     releasers: Arc<ThreadPool>,
 }
@@ -61,7 +66,7 @@ type Transfer = (CopyId, Option<MachineId>);
 
 /// What a copy is being made from. Its address tells a transfer from a later one of the same name.
 enum Outgoing {
-    Lent(Loan),
+    Lent(Arc<Loan>),
     Stored(Vec<Holder>),
 }
 
@@ -123,7 +128,7 @@ impl Vault {
                 calls: Calls::default(),
                 traffic: Mutex::default(),
                 throttles: Throttles::default(),
-                buffers: Default::default(),
+                pool: Default::default(),
                 writers: ThreadPool::new("vault-write", Priority::Background, WRITERS),
                 credentials,
                 patience,
@@ -133,12 +138,14 @@ impl Vault {
             depositors: ThreadPool::new("vault-deposit", Priority::Background, STREAMS),
             rebuilders: ThreadPool::new("vault-rebuild", Priority::Background, STREAMS / 2),
             gatherers: ThreadPool::new("vault-fetch", Priority::Normal, 2 * STREAMS),
-            histories: Mutex::default(),
+            profiles: Mutex::default(),
             fetchers: ThreadPool::new("vault-fetch", Priority::Normal, STREAMS),
             answerers: ThreadPool::new("vault-answer", Priority::Normal, 6 * STREAMS),
             receivers: ThreadPool::new("vault-receive", Priority::Background, 2 * STREAMS),
             deleters: ThreadPool::new("vault-delete", Priority::Background, 1),
-            warmers: ThreadPool::new("vault-warm", Priority::Background, 1),
+            warmers: ThreadPool::new("vault-warm", Priority::Background, WARMERS),
+            evicters: ThreadPool::new("vault-evict", Priority::Normal, 1),
+            is_evicting: false.into(),
             releasers: ThreadPool::new("vault-release", Priority::Normal, 1),
         });
         let scrubbed = Arc::clone(&inner);
@@ -187,23 +194,47 @@ impl Vault {
     /// soon as it has been read.
     pub fn deposit(&self, id: impl Into<CopyId>, source: Arc<dyn Source>, to: Place) {
         let (id, outgoing) = (id.into(), self.0.outgoing.lock().unwrap());
+        if outgoing.contains_key(&(id, to.machine())) {
+            return;
+        }
         let related = outgoing.iter().filter(|((other, _), _)| other.checkpoint == id.checkpoint);
-        let mut histories = self.0.histories.lock().unwrap();
-        let history = histories.entry(id.checkpoint.rank).or_default();
+        let mut profiles = self.0.profiles.lock().unwrap();
         let others = related.clone().filter_map(|(_, other)| other.loan());
-        let loan = Loan::of(source, id.share, others, history, self.0.store.buffers.is_frugal());
+        let loan =
+            Arc::new(Loan::of(source, id.share, others, profiles.entry(id.checkpoint.rank).or_default()));
         // A share that this one makes up for has been given up on, so its siblings wait for it no longer.
         related
             .filter(|((other, _), _)| other.share.is_some() && id.share.is_none_or(|_| *other == id))
-            .filter(|_| !outgoing.contains_key(&(id, to.machine())))
             .filter_map(|(_, other)| other.loan())
-            .for_each(Loan::leave_window);
-        drop((outgoing, histories));
+            .for_each(|loan| loan.seat.give_up());
+        drop((outgoing, profiles));
         self.send(&self.0.depositors, id, to, Outgoing::Lent(loan));
     }
 
     pub fn allow(&self, allowance: Allowance) {
-        self.0.store.buffers.allow(allowance);
+        let Inner { store, warmers, evicters, .. } = &*self.0;
+        store.pool.allow(allowance);
+        for _ in 0..if store.pool.needs_tending() { WARMERS } else { 0 } {
+            let (store, watched) = (Arc::clone(store), Arc::clone(store));
+            warmers.submit_while(
+                None,
+                move || watched.pool.needs_tending(),
+                move |thread| {
+                    while thread.is_ok() && !store.store_dir.is_closed() && store.pool.tend() {}
+                },
+            );
+        }
+        if store.pool.is_overfull() && !self.0.is_evicting.swap(true, SeqCst) {
+            let inner = Arc::clone(&self.0);
+            evicters.submit(None, move |thread| {
+                let _ = started(thread).and_then(|()| inner.store.evict());
+                inner.is_evicting.store(false, SeqCst);
+            });
+        }
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        self.0.store.holdings()
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -257,7 +288,8 @@ impl Vault {
     /// Whether this vault's copy should not be counted on, because reading it has failed or the disk hangs.
     pub fn is_in_doubt(&self, id: impl Into<CopyId>) -> bool {
         let (store, id) = (&self.0.store, id.into());
-        store.is_hung() || store.held.lock().unwrap().get(&id).is_some_and(|copy| copy.is_in_doubt())
+        let held = store.held.lock().unwrap();
+        held.get(&id).map_or_else(|| store.is_hung(), |copy| copy.is_in_doubt() || store.hangs_under(copy))
     }
 
     /// Gives up this vault's copy, if it has one. Those who are reading it finish first, and a
@@ -319,7 +351,7 @@ impl Vault {
             let store = &inner.store;
             let outcome = started(thread).and_then(|()| match &*new {
                 Outgoing::Stored(from) => store.rebuild(id, from, to),
-                Outgoing::Lent(loan) => store.deposit(id, &mut loan.blocks()?, Some(loan), to),
+                Outgoing::Lent(loan) => store.deposit(id, loan, to),
             });
             // It may never have begun, and its siblings must not wait for it.
             new.loan().map(Loan::take_back);

@@ -72,7 +72,7 @@ impl WriteQueue {
 }
 
 fn write(file: &File, batch: &mut Batch, mut offset: u64) -> io::Result<()> {
-    let mut slices = Vec::from_iter(batch.iter_mut().map(|(page, len)| IoSlice::new(&page.bytes()[..*len])));
+    let mut slices = Vec::from_iter(batch.iter_mut().map(|(page, len)| IoSlice::new(&page[..*len])));
     let mut rest = &mut slices[..];
     while rest.iter().any(|slice| !slice.is_empty()) {
         let len = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, offset))?;

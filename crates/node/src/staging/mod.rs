@@ -46,8 +46,7 @@ pub struct Staging {
 /// A captured process.
 pub struct Image {
     pub bytes: Extents,
-    /// The file in memory that has the first `kept` of them.
-    pub file: Arc<LargeFile>,
+    /// How many of the first of them are in memory.
     pub kept: u64,
 }
 
@@ -61,7 +60,7 @@ impl Image {
         bytes.push(&page, 0, start);
         bytes.extend(&moved, start..end);
         bytes.push(&page, end, len - end);
-        Image { bytes, file: file.clone(), kept: start }
+        Image { bytes, kept: start }
     }
 }
 

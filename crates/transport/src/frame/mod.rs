@@ -10,6 +10,8 @@
 //! Encryption is AES-256-GCM, with one key for each direction. The nonce counts frames, so one that
 //! is dropped, repeated or moved fails like one that is altered.
 
+mod bare;
+
 use crate::socket::moved;
 use crate::{Error, Frame, Loan};
 use regrow_cipher::Key;

@@ -52,8 +52,7 @@ fn a_full_disk_refuses_deposits_but_not_fetches() {
 #[test]
 fn a_store_in_memory_grows_only_as_far_as_it_is_allowed() {
     let (in_memory, other, blob) = (Machine::on("/dev/shm", ENDLESS), Machine::new(), blob(6 * MIB));
-    let allow =
-        |mib: u64| in_memory.vault.allow(regrow_vault::Allowance { growth: mib << 20, ..Default::default() });
+    let allow = |mib: u64| in_memory.vault.allow(Allowance { growth: mib << 20, ..Default::default() });
     allow(10);
     other.vault.deposit(id(1, 1), blob.clone(), in_memory.place);
     assert_eq!(in_memory.arrival(), id(1, 1));

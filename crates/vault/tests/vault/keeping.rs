@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 fn checkpoints_of_any_size_come_back_from_anywhere() {
     let (a, b, c) = (Machine::new(), Machine::new(), Machine::new());
     // The three write from buffers for all of a copy, for a part of it, and from the fewest.
-    let buffers = |buffers| regrow_vault::Allowance { buffers, expected: 1, ..Default::default() };
+    let buffers = |buffers| Allowance { buffers, expected: 1, ..Default::default() };
     a.vault.allow(buffers(64 << 20));
     b.vault.allow(buffers(8 << 20));
     for size in [0, 1, MIB - 1, MIB, MIB + 1, 20 * MIB + 5] {
@@ -27,7 +27,7 @@ fn checkpoints_of_any_size_come_back_from_anywhere() {
 fn frugal_vaults_keep_checkpoints_whole() {
     let (a, b) = (Machine::new(), Machine::new());
     for machine in [&a, &b] {
-        machine.vault.allow(regrow_vault::Allowance { is_frugal: true, ..Default::default() });
+        machine.vault.allow(Allowance { is_frugal: true, ..Default::default() });
     }
     for size in [8 * MIB, 20 * MIB + 5] {
         let (id, blob) = (id(0, size as u64), blob(size));

@@ -4,8 +4,10 @@ mod compression;
 mod damage;
 mod full_disk;
 mod keeping;
+mod memory;
 mod peers;
 mod reuse;
+mod revisions;
 mod scrubbing;
 mod shares;
 mod staging;
@@ -14,7 +16,7 @@ mod unchanged;
 
 use regrow_protocol::{Basis, CheckpointId, CopyId, MachineId};
 use regrow_transport::{Credentials, Key, Listener, Serving};
-use regrow_vault::{Event, Holder, Place, Source, Vault};
+use regrow_vault::{Allowance, Event, Holder, Place, Source, Vault};
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -92,6 +94,13 @@ impl Machine {
         let place = Place::There(credentials.me, listener.local_addr());
         let serving = listener.serve(credentials, move |connection| adopter.adopt(connection)).unwrap();
         Machine { vault, place, events, _serving: serving, dir }
+    }
+
+    /// It keeps up to so many MiB of copies in memory.
+    fn with_memory(mib: u64) -> Machine {
+        let machine = Machine::with(env!("CARGO_TARGET_TMPDIR"), ENDLESS, true);
+        machine.vault.allow(Allowance { for_copies: mib << 20, ..Default::default() });
+        machine
     }
 
     fn holding(blob: &Arc<Blob>) -> Machine {

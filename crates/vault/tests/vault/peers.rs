@@ -38,7 +38,8 @@ fn relay(mut from: &TcpStream, mut to: &TcpStream, fault: Fault) {
             thread::sleep(Duration::from_millis(100));
         }
     } else if reached && fault == Fault::Garble {
-        let _ = from.read_exact(&mut [0]).and_then(|()| to.write_all(&[0xff]));
+        let mut byte = [0];
+        let _ = from.read_exact(&mut byte).and_then(|()| to.write_all(&[!byte[0]]));
         let _ = io::copy(&mut from, &mut to);
     }
     let _ = [from, to].map(|end| end.shutdown(Shutdown::Both));

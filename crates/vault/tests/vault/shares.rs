@@ -18,7 +18,7 @@ impl Set {
         Set::of(data, parity, Machine::new)
     }
 
-    fn of(data: u8, parity: u8, machine: impl Fn() -> Machine) -> Set {
+    pub fn of(data: u8, parity: u8, machine: impl Fn() -> Machine) -> Set {
         let machines: Vec<_> = (0..data + parity).map(|_| machine()).collect();
         let holder = |(index, it): (u8, &Machine)| Holder {
             place: it.place,
@@ -33,7 +33,7 @@ impl Set {
         set
     }
 
-    fn copy(&self, checkpoint: CheckpointId, index: usize) -> CopyId {
+    pub fn copy(&self, checkpoint: CheckpointId, index: usize) -> CopyId {
         CopyId { checkpoint, share: self.holders[index].share }
     }
 
@@ -65,7 +65,7 @@ impl Set {
     }
 
     /// The holders, of which some are reached by a route with this fault.
-    fn with_fault(&self, fault: Fault, at: &[usize]) -> Vec<Holder> {
+    pub fn with_fault(&self, fault: Fault, at: &[usize]) -> Vec<Holder> {
         let mut holders = self.holders.clone();
         at.iter().for_each(|&index| holders[index].place = faulty_route(&self.machines[index], fault));
         holders

@@ -9,7 +9,7 @@ const SIZE: usize = 12 * MIB;
 const CHANGED: u64 = 3 * MIB as u64;
 
 /// Noise, of which only the first quarter depends on `number`.
-fn generation(number: u64) -> Arc<Blob> {
+pub fn generation(number: u64) -> Arc<Blob> {
     let mut bytes = blob(SIZE).0.clone();
     bytes[..CHANGED as usize].iter_mut().step_by(1000).for_each(|byte| *byte = number as u8);
     Arc::new(Blob(bytes))
