@@ -78,6 +78,10 @@ class Job:
         self.past = set()
         (folder / "failed").touch()
 
+    def keep_checkpoints_in_stores(self):
+        """For a scenario that finds, holds or damages their files. Call it before the start."""
+        os.environ["REGROW_CHECKPOINTS_IN"] = "store"
+
     def note(self, text):
         with open(self.folder / "faults", "a") as faults:
             print(f"{time.monotonic() - self.began:6.2f} s: {text}", file=faults)

@@ -21,6 +21,9 @@ struct Options {
     /// In milliseconds. Faults last up to about twice this
     #[arg(long, default_value_t = 3000)]
     failure_timeout: u64,
+    /// Let checkpoints stay in memory, where the faults of disks do not reach them
+    #[arg(long)]
+    in_memory: bool,
     /// Instead: lose this many machines of one job, and check that its daemons do not grow
     #[arg(long, value_name = "LOSSES")]
     endure: Option<usize>,
@@ -67,6 +70,7 @@ fn work(options: &Options, record: &Mutex<Record>) {
                 seed: options.seed + record.jobs - 1,
                 faults: options.faults - record.faults,
                 failure_timeout: Duration::from_millis(options.failure_timeout),
+                checkpoints_in: if options.in_memory { "memory" } else { "store" },
             }
         };
         let job = std::thread::Builder::new().name(format!("seed {}", settings.seed)).spawn(move || {

@@ -7,6 +7,7 @@ from .common import halted, load, require, scenario, up
 
 @scenario("all-copies-lost", [16], quick=True)
 def all_copies_lost(job):
+    job.keep_checkpoints_in_stores()
     load(job, "--machines 12 --wait-for-machines 3s", every="2s")
     job.checkpointed()
     job.until("logs have been trimmed", lambda: min(job.checkpoints()) > 1)

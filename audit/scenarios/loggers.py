@@ -25,6 +25,7 @@ def marker(pid):
 @scenario("held-k4", [6, 7], cause="delivery", k=4, last="m5")
 def held(job, cause, k, last):
     """Of 2k-1 machines, k-1 answer. Then `last` does too, which makes exactly k."""
+    job.keep_checkpoints_in_stores()
     interval = 8
     job.start(f"-n 6 -k {k} --machines {2 * k - 1} --slots 3 --failure-timeout 10m --checkpoint-every {interval}s",
               "held", cause)

@@ -10,6 +10,7 @@ from .common import MIB, copies, load, require, scenario
 
 def load_with_full_disks(job, bulk):
     """Three of five disks are full from the start. Loggers keep receipts in memory, so the job runs."""
+    job.keep_checkpoints_in_stores()
     job.store.mkdir(mode=0o700)
     for name in "m2", "m3", "m4":
         disk = job.folder / f"disk-{name}"

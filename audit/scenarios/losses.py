@@ -16,6 +16,7 @@ from .common import MIB, RANKS, copies, load, redundant, require, scenario, up
 @scenario("k-1-machines-k4", [10, 12], k=4)
 def lose_machines(job, k):
     """Rank 0's machine with others that hold its checkpoint; then a lone rank; then two neighbours."""
+    job.keep_checkpoints_in_stores()
     load(job, f"-k {k} --machines 6 --spares {2 * k - 3}", bulk=16384)
     job.checkpointed()
     holders = sorted({path.parent.name for path in copies(job, 0)} - {"m0"}) + ["m1", "m2"]
@@ -198,6 +199,7 @@ def attrition(job, losses, seed, program="traffic"):
 @scenario("old-disk", [22])
 def old_disk(job):
     """A machine comes back with the store that it had some checkpoints ago. Then two others die."""
+    job.keep_checkpoints_in_stores()
     load(job, "--machines 6 --spares 1")
     job.checkpointed()
     job.pause("m1")

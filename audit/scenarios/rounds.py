@@ -18,6 +18,7 @@ class Gates:
     def __init__(self, job):
         self.job, self.folder = job, job.folder / "gates"
         self.folder.mkdir()
+        job.keep_checkpoints_in_stores()
         os.environ |= {"LD_PRELOAD": str(job.programs / "gate.so"), "GATES": str(self.folder)}
 
     def close(self, gate, pattern):

@@ -12,6 +12,7 @@ from .common import copies, load, require, scenario
 
 @scenario("launcher", [21, 24], quick=True)
 def launcher_and_strangers(job):
+    job.keep_checkpoints_in_stores()
     load(job, "--machines 6 --spares 1")
     job.checkpointed()
     for path in [job.directory, job.directory / "key", *job.store.glob("*"), *job.store.glob("*/*")]:
@@ -42,6 +43,7 @@ def launcher_and_strangers(job):
 @scenario("half-stale-copies", [23, 34], stale=0.5)
 def damaged_copies(job, stale):
     """`stale` is the part of each file that holds the rank's previous checkpoint, as if writing over it was lost."""
+    job.keep_checkpoints_in_stores()
     load(job, "--machines 6", every="6s")
     job.checkpointed()
     if stale and copies(job, 4):

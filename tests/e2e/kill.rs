@@ -117,7 +117,7 @@ fn left_in_store(mut job: Job) -> usize {
     std::fs::read_dir(store).map_or(0, Iterator::count)
 }
 
-const STORING: &str = "-n 5 --machines 5 --checkpoint-every 200ms";
+const STORING: &str = "-n 5 --machines 5 --checkpoint-every 200ms --checkpoints-in store";
 
 #[test]
 fn the_launcher_clears_the_store_of_a_daemon_that_was_killed_on_its_machine() {

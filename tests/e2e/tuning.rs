@@ -92,7 +92,8 @@ fn a_chosen_budget_fits_a_limit_that_a_script_sets_and_the_log_fills_up_to_that(
 
 #[test]
 fn a_job_whose_messages_fit_in_memory_finishes_though_no_checkpoint_fits_in_a_store() {
-    let mut cluster = Cluster::init("-n 2 --machines 3 -k 2", &Program::new("flood.c", "ring 40"));
+    let mut cluster =
+        Cluster::init("-n 2 --machines 3 -k 2 --checkpoints-in store", &Program::new("flood.c", "ring 40"));
     for name in ["m0", "m1", "m2"] {
         cluster.boot_after(name, "mkdir -p store && mount -t tmpfs -o size=64k,mode=700 store store");
     }
@@ -102,7 +103,7 @@ fn a_job_whose_messages_fit_in_memory_finishes_though_no_checkpoint_fits_in_a_st
 
 #[test]
 fn a_log_stays_within_a_small_store_in_memory() {
-    let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h";
+    let options = "-n 2 --machines 3 -k 2 --checkpoints-in store --checkpoint-every 1h";
     let mut cluster = Cluster::init(options, &Program::new("flood.c", "ring 300+"));
     for name in ["m0", "m1", "m2"] {
         cluster.boot_after(name, "mkdir -p store && mount -t tmpfs -o size=200m,mode=700 store store");
@@ -117,7 +118,7 @@ fn a_log_stays_within_a_small_store_in_memory() {
 /// Each store has room for many checkpoints, and for less than the whole tail of a log of 16 MiB.
 #[test]
 fn a_job_survives_failures_with_stores_of_a_few_megabytes() {
-    let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h";
+    let options = "-n 2 --machines 3 -k 2 --checkpoints-in store --checkpoint-every 1h";
     let mut cluster = Cluster::init(options, &Program::new("flood.c", "ring 20+"));
     for name in ["m0", "m1", "m2"] {
         cluster.boot_after(name, "mkdir -p store && mount -t tmpfs -o size=12m,mode=700 store store");

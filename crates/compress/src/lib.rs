@@ -106,12 +106,15 @@ impl Codec {
         let (pages, mut page, mut total) = (length / PAGE, [0; PAGE as usize], 0);
         let probes = pages.min(PROBES);
         for probe in 1..=probes {
-            // Multiples of the golden ratio are evenly spread, and do not fall into step with a program's arrays.
-            let fraction = u128::from(probe.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-            read_at(&mut page, ((fraction * u128::from(pages)) >> 64) as u64 * PAGE)?;
-            total += self.best_method(&page).0.min(page.len());
+            read_at(&mut page, spread(probe, pages) * PAGE)?;
+            total += self.shortest(&page);
         }
         Ok(pays(total, (probes * PAGE) as usize))
+    }
+
+    /// The length that is left of a sample, compressed or not.
+    pub fn shortest(&mut self, sample: &[u8]) -> usize {
+        self.best_method(sample).0.min(sample.len())
     }
 
     /// The shortest length that a method gives, and that method.
@@ -129,6 +132,11 @@ impl Codec {
         let output = at_least(&mut self.output, HEADER + get_maximum_output_size(bytes.len()));
         compress_into(bytes, &mut output[HEADER..]).expect("there is room for the worst case")
     }
+}
+
+/// Which of so many pages a probe reads. Multiples of the golden ratio are evenly spread, and do not fall into step with a program's arrays.
+pub fn spread(probe: u64, pages: u64) -> u64 {
+    ((u128::from(probe.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * u128::from(pages)) >> 64) as u64
 }
 
 /// What [`Codec::compress`] gives for a block of zeroes. Any other is soon told apart.

@@ -58,6 +58,9 @@ pub struct Description {
     /// What the user has said of the time between losses, for that choice.
     #[serde(default)]
     pub expect_loss_every: Option<Duration>,
+    /// Whether vaults write every copy to their stores, even if their memory has room.
+    #[serde(default)]
+    pub stores_all_copies: bool,
     pub archive_every: Option<Duration>,
     pub keep_archives: u32,
     /// How long the job must have been calm before ranks and copies move by themselves. `None` for never.

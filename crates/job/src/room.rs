@@ -2,13 +2,14 @@
 //! second when little is free, and `regrow doctor` to what it finds.
 //!
 //! ```text
-//! | in use by all else | regrowth | reserve | staging | a store in memory | transfers | logs | slack |
-//!                      |<------------------------------ Room::memory ------------------------------>|
+//! | in use by all else | regrowth | reserve | staging | copies, with no disk | transfers | logs, and copies | slack |
+//!                      |<-------------------------------------- Room::memory ------------------------------------->|
 //! ```
 //!
 //! *All else* is measured, and not listed: the ranks with their unexpected messages, lanes, loggers, the daemon, the kernel
 //! and other jobs. As it grows the other parts give way. Those are served from left to right, but logs and staging each
-//! get a little before the other gets much. See journal/memory-budget.md.
+//! get a little before the other gets much. *Copies* are those of checkpoints that the vault keeps. Beside a disk they stay in memory only
+//! if the logs can spare that. See journal/memory-budget.md and journal/checkpoints-in-memory.md.
 
 use crate::tuning::{FIRST_LOG_BUDGET, SMALLEST_LOG_BUDGET, receipts_per_checkpoint};
 use regrow_protocol::Copies;
@@ -42,9 +43,9 @@ const LEFT_BY_A_ROUND: u64 = 32;
 /// What a machine has, and what its ranks have yet to take of that. Sizes are in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
-    /// The memory that is free, with what logs and staging hold already.
+    /// The memory that is free, with what logs and staging hold already, and copies that could move to a disk.
     pub memory: u64,
-    /// The logs' part of that, which they cannot give back at once.
+    /// The part of that which logs and copies cannot give back at once.
     pub logs: u64,
     /// What the ranks have lately held beyond what they hold now, and will probably take again.
     pub regrowth: u64,
@@ -66,13 +67,27 @@ pub struct Room {
     pub growth: u64,
     /// How many checkpoints every rank has had. The store holds two.
     pub checkpoints: u64,
+    /// What compression is expected to leave of the images.
+    pub compressed_part: f64,
+    /// `None` if the user wants all copies in the store.
+    pub pool: Option<Pool>,
+}
+
+/// The memory in which a vault keeps copies.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pool {
+    pub held: u64,
+    /// What two generations of its copies take, wherever those are. It is 0 before the first.
+    pub measured: u64,
+    /// The logs that would last from one checkpoint to the next.
+    pub wanted_by_logs: u64,
 }
 
 impl Room {
     /// The memory that the ranks' images may take. What is beyond that overflows to the store.
     /// `None` if a checkpoint would get a rank killed.
     pub fn for_staging(&self) -> Option<u64> {
-        let (images, next) = (self.images(), self.stored(self.growth));
+        let (images, next) = (self.images(), self.packed(self.growth));
         let at_once = self.at_once();
         if self.is_store_in_memory {
             return at_once.checked_sub(images + next).map(|spare| images + spare / (1 + self.k));
@@ -108,18 +123,19 @@ impl Room {
     /// What a store may be given around a loss, besides its two generations, if each rank has `log` of tails.
     /// Where a share has no place, whole copies make up for it.
     pub fn stored_around_loss(&self, log: u64) -> u64 {
-        (self.k * self.ranks).saturating_mul(self.state.saturating_add(log))
+        let image = (self.state as f64 * self.compressed_part) as u64;
+        (self.k * self.ranks).saturating_mul(image.saturating_add(log))
     }
 
     /// The room that it has for that. `None` if that is not known.
     pub fn left_for_loss(&self) -> Option<u64> {
         let in_memory = self.is_store_in_memory.then(|| self.left().saturating_sub(self.generations()));
-        [self.store_left(), in_memory].into_iter().flatten().min()
+        [self.room_for_copies(), in_memory].into_iter().flatten().min()
     }
 
     /// The memory that the logs may share.
     pub fn log_pool(&self) -> u64 {
-        let (memory, tails) = (self.for_logs(), self.for_tails());
+        let (memory, tails) = (self.logs_beside_copies(), self.for_tails());
         let half = (self.usable() / 2).max(self.basic_logs());
         match self.store_left() {
             // A survivor has room to replay as many logs again, in its slack or spilled.
@@ -141,8 +157,10 @@ impl Room {
     /// What logs whose budgets add up to `budgets` may spill.
     pub fn for_spills(&self, budgets: u64) -> u64 {
         match self.store_left() {
-            _ if self.is_store_in_memory => self.log_pool().saturating_sub(budgets),
-            Some(store) => store - self.k * self.for_tails(),
+            store if self.is_store_in_memory => {
+                self.log_pool().saturating_sub(budgets).min(store.unwrap_or(u64::MAX))
+            }
+            Some(store) => store.saturating_sub(self.k * self.for_tails()).max(store / (self.k + 1)),
             None => u64::MAX,
         }
     }
@@ -151,7 +169,7 @@ impl Room {
     pub fn for_tails(&self) -> u64 {
         let first = self.ranks * FIRST_LOG_BUDGET;
         // A large store leaves more slack.
-        self.store_left().map_or(first, |free| (free / (2 * self.k)).max(first.min(free / (self.k + 1))))
+        self.room_for_copies().map_or(first, |free| (free / (2 * self.k)).max(first.min(free / (self.k + 1))))
     }
 
     /// Whether the logs may be larger than [`for_tails`](Self::for_tails). A store in memory has no such limit to keep
@@ -162,7 +180,39 @@ impl Room {
 
     /// The room in the store, once it holds two generations of checkpoints.
     pub fn store_left(&self) -> Option<u64> {
-        self.store.map(|free| free.saturating_sub(self.generations()))
+        let for_copies = if self.limit_of_pool() > 0 { 0 } else { self.generations() };
+        self.store.map(|free| free.saturating_sub(for_copies))
+    }
+
+    /// The same, with what the pool may take beyond those.
+    fn room_for_copies(&self) -> Option<u64> {
+        let in_pool = self.limit_of_pool().saturating_sub(self.two_generations());
+        self.store_left().map(|left| left.saturating_add(in_pool))
+    }
+
+    /// What the vault may keep in memory, which is nothing if two generations do not fit. A checkpoint that waits for a disk costs about
+    /// twice as much, so the logs give up as much as half of their part.
+    pub fn limit_of_pool(&self) -> u64 {
+        let Some(pool) = self.pool else { return 0 };
+        if self.is_store_in_memory {
+            return u64::MAX;
+        }
+        let part = self.for_logs();
+        let chosen = pool.wanted_by_logs.min(part / 2).max(self.ranks * BASIC_LOG_BUDGET);
+        let limit =
+            part.saturating_sub(self.given_logs().filter(|&it| it <= self.divisible()).unwrap_or(chosen));
+        if self.two_generations() <= limit { limit } else { 0 }
+    }
+
+    fn two_generations(&self) -> u64 {
+        let measured = self.pool.map_or(0, |pool| pool.measured);
+        if self.checkpoints == 0 { measured.max(2 * self.generation()) } else { measured }
+    }
+
+    fn logs_beside_copies(&self) -> u64 {
+        let Some(pool) = self.pool.filter(|_| !self.is_store_in_memory) else { return self.for_logs() };
+        let copies = pool.held.max(self.two_generations().min(self.limit_of_pool()));
+        self.for_logs().saturating_sub(copies).max(self.basic_logs())
     }
 
     /// The least budget of one log. A full store ends the job at the next failure, so for its sake that is lowered.
@@ -174,7 +224,7 @@ impl Room {
 
     /// The size of one log that the memory has room for.
     pub fn memory_share(&self) -> u64 {
-        self.for_logs() / self.ranks
+        self.logs_beside_copies() / self.ranks
     }
 
     /// The size of one log whose tails the store has room for.
@@ -198,7 +248,11 @@ impl Room {
 
     /// What the store is given in one round of checkpoints, if all machines are like this one.
     pub fn generation(&self) -> u64 {
-        self.stored(self.images())
+        self.packed(self.images())
+    }
+
+    fn packed(&self, bytes: u64) -> u64 {
+        (self.stored(bytes) as f64 * self.compressed_part) as u64
     }
 
     /// What all copies or shares of `bytes` of images add up to.
@@ -215,11 +269,16 @@ impl Room {
 
     /// What the vault may take. `free` is the part of [`memory`](Self::memory) that nothing holds.
     pub fn for_vault(&self, free: u64) -> ForVault {
-        ForVault::within(
-            self.usable().min(self.beside_given_logs()),
-            self.ranks,
-            free.saturating_sub(self.reserve()),
-        )
+        let (growth, for_copies) = (free.saturating_sub(self.reserve()), self.limit_of_pool());
+        let most_for_copies = match self.is_store_in_memory {
+            true if self.at_once() < self.images() => 0,
+            true => u64::MAX,
+            false => self.for_logs().saturating_sub(self.basic_logs()).max(for_copies),
+        };
+        let ready =
+            self.two_generations().min(for_copies).min(growth / 2 + self.pool.map_or(0, |it| it.held));
+        let transfers = ForVault::within(self.usable().min(self.beside_given_logs()), self.ranks, growth);
+        ForVault { for_copies, most_for_copies, ready, ..transfers }
     }
 
     fn images(&self) -> u64 {
@@ -293,6 +352,12 @@ impl Room {
 /// A vault's part of the budget.
 #[derive(Clone, Copy, Debug)]
 pub struct ForVault {
+    /// A copy that would take those in memory beyond this goes to the store.
+    pub for_copies: u64,
+    /// Beyond this they move there. With no disk, only those that have been superseded go.
+    pub most_for_copies: u64,
+    /// The pages that are worth making ahead, with those in use.
+    pub ready: u64,
     /// For arriving copies that wait for the disk.
     pub buffers: u64,
     /// There is no room for transfers at full speed.
@@ -302,15 +367,22 @@ pub struct ForVault {
 }
 
 impl ForVault {
-    /// For a spare, which keeps the shares of others' ranks. A machine has so many `ranks`.
-    pub fn of_spare(free: u64, ranks: u64) -> ForVault {
-        ForVault::within(free, ranks, free.saturating_sub(ranks * (RANK_RESERVE + FRUGAL_TRANSFERS)))
+    /// For a spare, which keeps the shares of others' ranks. A machine has so many `ranks`, and half of the memory is left for those.
+    pub fn of_spare(free: u64, ranks: u64, pool: Option<Pool>, is_store_in_memory: bool) -> ForVault {
+        let part =
+            ForVault::within(free, ranks, free.saturating_sub(ranks * (RANK_RESERVE + FRUGAL_TRANSFERS)));
+        let Some(Pool { held, measured, .. }) = pool else { return part };
+        let half = part.growth.saturating_add(held) / 2;
+        let most_for_copies = if is_store_in_memory { u64::MAX } else { half };
+        let for_copies = if measured <= most_for_copies { most_for_copies } else { 0 };
+        ForVault { for_copies, most_for_copies, ready: measured.min(for_copies).min(half), ..part }
     }
 
     /// Transfers get an eighth of what is `usable`.
     fn within(usable: u64, ranks: u64, growth: u64) -> ForVault {
         let is_frugal = usable / 8 < ranks.min(RANKS_IN_TRANSFER) * FULL_TRANSFERS;
-        ForVault { buffers: if is_frugal { 0 } else { usable / 8 }, is_frugal, growth }
+        let buffers = if is_frugal { 0 } else { usable / 8 };
+        ForVault { for_copies: 0, most_for_copies: u64::MAX, ready: 0, buffers, is_frugal, growth }
     }
 }
 
@@ -337,6 +409,8 @@ mod tests {
             state,
             growth: ranks * state,
             checkpoints: 0,
+            compressed_part: 1.0,
+            pool: None,
         }
     }
 
@@ -344,7 +418,8 @@ mod tests {
     fn taken(room: Room) -> u64 {
         let staging = room.for_staging().unwrap().clamp(room.least_staging(), room.images());
         let logs = room.given_logs().unwrap_or(room.log_pool().max(room.ranks * room.least_budget()));
-        room.regrowth + room.reserve() + staging + logs + room.for_vault(0).buffers
+        let copies = room.two_generations().min(room.limit_of_pool());
+        room.regrowth + room.reserve() + staging + logs + copies + room.for_vault(0).buffers
     }
 
     #[test]
@@ -355,6 +430,7 @@ mod tests {
                 for memory in (0..60).map(|step| room.least_memory() + step * step * step * ranks * MIB / 8) {
                     let room = Room { memory, ..room };
                     assert!(taken(room) <= memory, "{room:?}");
+                    assert!(taken(Room { pool: Some(Pool::default()), ..room }) <= memory, "{room:?}");
                     assert!(memory < room.ample_memory() || room.for_staging() >= Some(room.images()));
                 }
             }
@@ -366,7 +442,36 @@ mod tests {
         for state in [256 * MIB, GIB, 8 * GIB] {
             let room = machine(8, state, 8 * (3 * state + 16 * MIB));
             assert!(taken(room) + room.images() <= room.memory, "{room:?}");
+            let room = Room { pool: Some(Pool::default()), compressed_part: 0.05, ..room };
+            assert!(room.limit_of_pool() > 0 && taken(room) + room.images() <= room.memory, "{room:?}");
         }
+    }
+
+    #[test]
+    fn copies_stay_in_memory_if_that_leaves_the_logs_what_they_want_or_half_of_their_part() {
+        let room = |wanted_by_logs, compressed_part| Room {
+            copies: Copies::Coded,
+            machines: 512,
+            compressed_part,
+            pool: Some(Pool { wanted_by_logs, ..Pool::default() }),
+            ..machine(8, 256 * MIB, 14 * GIB)
+        };
+        let fits = [room(GIB, 1.0), room(9 * GIB, 1.0), room(9 * GIB, 0.4)].map(|it| it.limit_of_pool() > 0);
+        assert_eq!(fits, [true, false, true]);
+        assert_eq!(room(9 * GIB, 1.0).log_pool(), Room { pool: None, ..room(0, 1.0) }.log_pool());
+    }
+
+    #[test]
+    fn ranks_that_compress_are_captured_in_four_times_their_size_with_no_disk() {
+        let room = Room {
+            is_store_in_memory: true,
+            copies: Copies::Coded,
+            pool: Some(Pool::default()),
+            ..machine(4, 512 * MIB, 6 * GIB - 128 * MIB)
+        };
+        assert_eq!(room.for_staging(), None);
+        let room = Room { compressed_part: 0.45, ..room };
+        assert!(room.for_staging() >= Some(room.images()) && !room.may_be_outgrown_by_store());
     }
 
     #[test]

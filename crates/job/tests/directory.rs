@@ -38,6 +38,7 @@ fn description() -> Description {
         keep_archives: 2,
         rebalance_after: None,
         expect_loss_every: None,
+        stores_all_copies: false,
         on_event: None,
         rehearses: false,
         resumed: None,

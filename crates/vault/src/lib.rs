@@ -51,8 +51,8 @@ mod write_queue;
 
 pub use checksums::Checksums;
 pub use patience::{Progress, with_patience};
-pub use priority::confine_background;
 pub use pool::Allowance;
+pub use priority::confine_background;
 pub use vault::Vault;
 
 use regrow_protocol::{CheckpointId, CopyId, Destination, MachineId, Share};

@@ -233,6 +233,10 @@ impl Vault {
         }
     }
 
+    pub fn is_store_in_memory(&self) -> bool {
+        self.0.store.store_dir.is_in_memory
+    }
+
     pub fn holdings(&self) -> Holdings {
         self.0.store.holdings()
     }

@@ -104,7 +104,7 @@ fn what_ranks_observe_together_while_they_are_cut_off_reaches_nobody(every: u32)
 }
 
 fn observations_outlast_the_machine_that_has_gathered_them_for_a_recovery(every: u32) {
-    let mut cluster = start("-n 12 --machines 6 --spares 1", "halo", every);
+    let mut cluster = start(&format!("-n 12 --machines 6 --spares 1 {}", super::ON_DISK), "halo", every);
     let names = cluster.names();
     names.iter().for_each(|name| _ = cluster.hang_disk(name, &[DiskCall::Read]));
     cluster.lose(&["m2"]).wait_to_see("the spare to take over", |status| status.ranks_on("m6") == [4, 5]);

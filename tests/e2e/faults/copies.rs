@@ -1,11 +1,11 @@
 //! Stored copies that are lost while nobody asks for them. Rank 0 has finished, so it takes no new checkpoint.
 
-use super::{SEVEN, at, go_on_to_the_end};
+use super::{ON_DISK, SEVEN, at, go_on_to_the_end};
 use regrow_tests::{Cluster, DiskCall};
 
 /// With the machines that have rank 0's checkpoint, its own first.
 fn finished_rank() -> (Cluster, Vec<String>) {
-    let mut cluster = at("finished", &format!("{SEVEN} --checkpoint-every 1h"));
+    let mut cluster = at("finished", &format!("{SEVEN} --checkpoint-every 1h {ON_DISK}"));
     cluster
         .wait_to_see("a last checkpoint", |status| status.ranks[0].checkpoints > 0 && status.can_lose == 2);
     let holders = holders(&cluster);

@@ -1,6 +1,6 @@
 //! Stores that are damaged, full, slow or hung.
 
-use super::{SEVEN, at, go_on_to_the_end};
+use super::{ON_DISK, SEVEN, at, go_on_to_the_end};
 use regrow_tests::{Cluster, DiskCall, Program};
 use std::fs::File;
 use std::io::Write;
@@ -22,7 +22,7 @@ pub fn freeze_copies(cluster: &mut Cluster) -> Vec<String> {
 
 #[test]
 fn a_rank_is_restored_from_the_one_copy_that_is_not_damaged() {
-    let mut cluster = Cluster::run_orphans(SEVEN);
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {ON_DISK}"));
     for name in &freeze_copies(&mut cluster)[..2] {
         assert!(cluster.damage_checkpoints(name, 2) > 0);
     }
@@ -36,7 +36,8 @@ fn a_rank_is_restored_from_the_one_copy_that_is_not_damaged() {
 #[test]
 fn full_disks_are_passed_over_and_their_machines_can_still_restore_ranks() {
     let program = Program::new("orphans.c", "0");
-    let mut cluster = Cluster::init("-n 6 --machines 6 --spares 1 --checkpoint-every 500ms", &program);
+    let mut cluster =
+        Cluster::init(&format!("-n 6 --machines 6 --spares 1 --checkpoint-every 500ms {ON_DISK}"), &program);
     for name in ["m1", "m6"] {
         cluster
             .boot_after(name, &format!("mkdir store/{name} && mount -t tmpfs -o size=4k full store/{name}"));
@@ -51,7 +52,8 @@ fn full_disks_are_passed_over_and_their_machines_can_still_restore_ranks() {
 /// Each machine has a store of 1 GiB. Gives those that have a copy of rank 0's checkpoint.
 fn with_stores_of_their_own() -> (Cluster, Vec<String>) {
     let program = Program::new("orphans.c", "0");
-    let mut cluster = Cluster::init("-n 7 --machines 7 --checkpoint-every 500ms", &program);
+    let mut cluster =
+        Cluster::init(&format!("-n 7 --machines 7 --checkpoint-every 500ms {ON_DISK}"), &program);
     for name in (0..7).map(|number| format!("m{number}")) {
         cluster
             .boot_after(&name, &format!("mkdir store/{name} && mount -t tmpfs -o size=1g own store/{name}"));
@@ -86,7 +88,7 @@ fn stores_that_stop_taking_copies_are_reported_and_the_job_checkpoints_and_recov
 
 #[test]
 fn a_store_that_hangs_on_writes_is_reported_and_does_not_count() {
-    let mut cluster = Cluster::run_orphans("-n 5 --machines 5");
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 {ON_DISK}"));
     cluster.hang_disk("m4", &[DiskCall::Write]).wait_for_warning("its disk does not answer");
     cluster.wait_to_see("the job to admit it", |status| status.can_lose == 1);
     cluster.mend_disk("m4").wait_for_repair();
@@ -121,7 +123,7 @@ fn a_sender_whose_disk_is_full_waits_instead_of_spilling() {
 
 #[test]
 fn a_slow_disk_and_a_hung_one_stop_no_checkpoint_and_no_recovery() {
-    let mut cluster = Cluster::run_orphans(SEVEN);
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {ON_DISK}"));
     let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
     cluster.slow_disk("m1").hang_disk("m2", &DiskCall::ALL).wait_for_checkpoints(before + 3);
     cluster.kill_rank(3).wait_for_recovery();
@@ -131,7 +133,7 @@ fn a_slow_disk_and_a_hung_one_stop_no_checkpoint_and_no_recovery() {
 
 #[test]
 fn a_disk_that_writes_faster_than_it_deletes_does_not_fill_up() {
-    let mut cluster = Cluster::run_orphans(SEVEN);
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {ON_DISK}"));
     cluster.hang_disk("m1", &[DiskCall::Remove]).wait_for_hang(&["m1"], DiskCall::Remove);
     let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
     cluster.wait_for_checkpoints(before + 10);
@@ -196,7 +198,7 @@ fn damage_what_is_open(cluster: &mut Cluster, name: &str) {
 
 #[test]
 fn damage_to_a_checkpoint_that_has_been_fetched_does_not_reach_the_rank() {
-    let mut cluster = at("capturing", "-n 3 --machines 5 --checkpoint-every 1s");
+    let mut cluster = at("capturing", &format!("-n 3 --machines 5 --checkpoint-every 1s {ON_DISK}"));
     let before = cluster.status().ranks[0].checkpoints;
     cluster.wait_for_checkpoints(before + 3);
     cluster.hang_disk("m0", &[DiskCall::Start]).kill_rank(0);
@@ -208,7 +210,10 @@ fn damage_to_a_checkpoint_that_has_been_fetched_does_not_reach_the_rank() {
 
 #[test]
 fn damage_to_a_checkpoint_that_has_been_fetched_does_not_reach_an_archive() {
-    let mut cluster = Cluster::init("-n 5 --machines 5 --archive-every 1s", &Program::new("orphans.c", "0"));
+    let mut cluster = Cluster::init(
+        &format!("-n 5 --machines 5 --archive-every 1s {ON_DISK}"),
+        &Program::new("orphans.c", "0"),
+    );
     cluster.hang_in_job_directory("m1", ".0/1").boot_all().wait_for_hang(&["m1"], DiskCall::JobDirectory);
     damage_what_is_open(&mut cluster, "m1");
     cluster.mend_disk("m1").wait_for_archive();

@@ -1,6 +1,6 @@
 //! Faults that no job can outlast end it by themselves, with code 70 and a report of what was lost.
 
-use super::{SEVEN, at};
+use super::{ON_DISK, SEVEN, at};
 use regrow_tests::{Cluster, Program, Way, shared_library};
 
 const BRIEFLY: &str = "--wait-for-machines 5s";
@@ -24,7 +24,7 @@ fn every_copy_is_lost() {
 
 #[test]
 fn every_copy_is_damaged() {
-    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {BRIEFLY}"));
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {BRIEFLY} {ON_DISK}"));
     let holders = super::disks::freeze_copies(&mut cluster);
     for name in &holders {
         cluster.damage_checkpoints(name, 2);
@@ -39,7 +39,7 @@ fn every_copy_is_damaged() {
 #[test]
 fn every_disk_is_full() {
     let options = format!("-n 5 --machines 5 --log-memory 2MiB {BRIEFLY}");
-    let mut cluster = Cluster::init(&options, &Program::new("flood.c", "ring 1000"));
+    let mut cluster = Cluster::init(&format!("{options} {ON_DISK}"), &Program::new("flood.c", "ring 1000"));
     cluster.shell("mount -t tmpfs -o size=4k full store");
     cluster.boot_all();
     assert_halts_saying(cluster, &["checkpoint", "No space left"]);

@@ -1,6 +1,6 @@
 //! While a store or a file server hangs, only what needs it waits. Heartbeats, messages and `status` go on.
 
-use super::{SEVEN, at, go_on_to_the_end};
+use super::{ON_DISK, SEVEN, at, go_on_to_the_end};
 use regrow_tests::{Cluster, DiskCall, Program};
 
 /// `status` calls a machine suspect if its event loop does not answer.
@@ -103,7 +103,7 @@ fn a_job_survives_a_loss_before_its_first_checkpoint_while_no_daemon_can_reach_i
 
 #[test]
 fn a_rank_is_restored_on_a_spare_whose_store_hangs() {
-    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1");
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 --spares 1 {ON_DISK}"));
     cluster.wait_to_see("the spare", |status| status.is_up("m5"));
     cluster.hang_disk("m5", &DiskCall::ALL);
     assert_eq!(cluster.lose(&["m2"]).wait_for_recovery().ranks_on("m5"), [2]);
@@ -112,7 +112,7 @@ fn a_rank_is_restored_on_a_spare_whose_store_hangs() {
 
 #[test]
 fn archives_and_checkpoints_go_on_while_a_store_hangs() {
-    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --archive-every 1s");
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 --archive-every 1s {ON_DISK}"));
     cluster.hang_disk("m2", &DiskCall::ALL);
     // The first may have been copied already.
     for _ in 0..3 {
@@ -125,7 +125,10 @@ fn archives_and_checkpoints_go_on_while_a_store_hangs() {
 
 #[test]
 fn a_store_that_is_slow_but_answers_does_not_spoil_an_archive() {
-    let mut cluster = Cluster::init("-n 5 --machines 5 --archive-every 1s", &Program::new("orphans.c", "0"));
+    let mut cluster = Cluster::init(
+        &format!("-n 5 --machines 5 --archive-every 1s {ON_DISK}"),
+        &Program::new("orphans.c", "0"),
+    );
     cluster.hang_in_job_directory("m1", ".0/1").boot_all().wait_for_hang(&["m1"], DiskCall::JobDirectory);
     cluster.slow_disk("m1").open_gates("m1");
     // The reads for one buffer now take longer together than any one of them may.

@@ -1,6 +1,6 @@
 //! Machines vanish with their disks, and with their connections left open.
 
-use super::SEVEN;
+use super::{ON_DISK, SEVEN};
 use regrow_tests::{Cluster, DiskCall, Job, Program};
 
 /// Twice, k-1 machines go at once: the leader of the consensus group, rank 0's, and others. So does the console.
@@ -59,7 +59,7 @@ fn a_whole_rack_may_go_with_senders_their_receivers_and_replicas() {
 
 #[test]
 fn the_machine_that_is_recovering_a_rank_may_go() {
-    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --spares 1"));
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --spares 1 {ON_DISK}"));
     let names = cluster.names();
     for name in &names {
         cluster.hang_disk(name, &[DiskCall::Read]);
@@ -76,7 +76,7 @@ fn the_machine_that_is_recovering_a_rank_may_go() {
 
 #[test]
 fn the_machine_that_a_checkpoint_is_being_fetched_from_may_go() {
-    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --spares 1"));
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --spares 1 {ON_DISK}"));
     let names = cluster.names();
     for name in &names {
         cluster.hang_disk(name, &[DiskCall::Read]);
@@ -94,7 +94,7 @@ fn the_machine_that_a_checkpoint_is_being_fetched_from_may_go() {
 
 #[test]
 fn machines_that_restart_before_they_are_missed_count_for_nothing_with_an_old_disk_or_an_empty_one() {
-    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --failure-timeout 30s");
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 --failure-timeout 30s {ON_DISK}"));
     cluster.expect_to_lose(&["m0", "m1"]).cut_power(&["m0", "m1"]).wipe("m1");
     let old = cluster.checkpoints("m0", 0);
     cluster.boot("m0").boot("m1").wait_for_recovery();

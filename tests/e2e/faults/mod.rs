@@ -23,6 +23,8 @@ use regrow_tests::{Cluster, Outcome, Program};
 
 /// One rank on each machine, and enough machines that two may go without a spare.
 const SEVEN: &str = "-n 7 --machines 7";
+/// For faults of the disks under checkpoints, which would otherwise stay in memory.
+const ON_DISK: &str = "--checkpoints-in store";
 
 /// Starts `moments.c`, which stays at `moment` until it is told to go.
 fn at(moment: &str, options: &str) -> Cluster {

@@ -1,6 +1,6 @@
 //! Two machines vanish at the worst moments of a job's life.
 
-use super::{SEVEN, at, go_on_to_the_end};
+use super::{ON_DISK, SEVEN, at, go_on_to_the_end};
 use regrow_tests::{Cluster, DiskCall, Program};
 
 const MIB: u64 = 1 << 20;
@@ -77,7 +77,7 @@ fn while_a_rank_captures_itself() {
 
 /// All vaults but `spared` get stuck in `call`. Then two machines go.
 fn while_vaults_are_in(call: DiskCall, spared: &[&str]) {
-    let mut cluster = Cluster::run_orphans("-n 5 --machines 5");
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 {ON_DISK}"));
     let stuck: Vec<_> =
         ["m0", "m1", "m2", "m3", "m4"].into_iter().filter(|name| !spared.contains(name)).collect();
     for name in &stuck {

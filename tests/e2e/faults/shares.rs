@@ -1,6 +1,6 @@
 //! Coded checkpoints, with shares that are lost, damaged, stale or slow while they are stored, kept, rebuilt and fetched.
 
-use super::SEVEN;
+use super::{ON_DISK, SEVEN};
 use regrow_tests::{Cluster, DiskCall, Job, Program};
 use std::fs;
 
@@ -12,7 +12,8 @@ fn grids() -> Program {
 
 /// A job that keeps taking checkpoints, and has had enough for some blocks to be unchanged.
 fn busy(options: &str) -> Cluster {
-    let mut cluster = Cluster::run(&format!("{options} --copies coded --checkpoint-every 1s"), &grids());
+    let mut cluster =
+        Cluster::run(&format!("{options} --copies coded --checkpoint-every 1s {ON_DISK}"), &grids());
     cluster.wait_for_line("round").wait_for_checkpoints(3);
     cluster.wait_for_repair();
     cluster
@@ -20,7 +21,8 @@ fn busy(options: &str) -> Cluster {
 
 /// A job that takes no more checkpoints unless it must. Gives the machines with a share of rank 2's, apart from its own.
 fn settled(options: &str) -> (Cluster, Vec<String>) {
-    let mut cluster = Cluster::run(&format!("{options} --copies coded --checkpoint-every 1h"), &grids());
+    let mut cluster =
+        Cluster::run(&format!("{options} --copies coded --checkpoint-every 1h {ON_DISK}"), &grids());
     cluster.wait_for_line("round");
     cluster.wait_for_repair();
     cluster.regrow("archive job");
@@ -54,6 +56,19 @@ fn wait_for_more_checkpoints(cluster: &mut Cluster, count: u64) {
 fn shares_outlast_two_machines_that_go_at_once() {
     let mut cluster = busy("-n 5 --machines 5 --spares 2");
     cluster.lose(&["m1", "m2"]);
+    end(cluster);
+}
+
+#[test]
+fn shares_in_memory_need_no_store_and_outlast_two_machines_twice() {
+    let mut cluster = Cluster::init("-n 5 --machines 5 --spares 4 --checkpoint-every 1s", &grids());
+    cluster.shell("mount -t tmpfs -o size=4k full store");
+    cluster.boot_all().wait_for_line("round").wait_for_checkpoints(3);
+    cluster.wait_for_repair();
+    crash(&mut cluster, &["m1", "m2"]);
+    cluster.wait_for_recovery();
+    cluster.wait_for_repair();
+    crash(&mut cluster, &["m0", "m5"]);
     end(cluster);
 }
 

@@ -116,7 +116,8 @@ fn assert_warns(mut cluster: Cluster, gist: &str, figures: &str) {
 #[test]
 fn a_store_that_is_too_small_for_a_loss_is_named_before_any() {
     let small = "mkdir -p store && mount -t tmpfs -o size=600m,mode=700 store store";
-    let cluster = job_with(30_000, "--checkpoint-every 1s --log-memory 256MiB", "8 0", small);
+    let cluster =
+        job_with(30_000, "--checkpoint-every 1s --log-memory 256MiB --checkpoints-in store", "8 0", small);
     assert_warns(cluster, "may be too small for a loss", "a loss may need 5");
 }
 

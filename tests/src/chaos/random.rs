@@ -19,6 +19,8 @@ pub struct Settings {
     pub seed: u64,
     pub faults: usize,
     pub failure_timeout: Duration,
+    /// Faults of disks reach checkpoints only in the `store`.
+    pub checkpoints_in: &'static str,
 }
 
 /// How often each thing happened.
@@ -32,9 +34,10 @@ pub fn run(settings: Settings, tally: &mut Tally) -> usize {
     let log_memory = ["1MiB", "64MiB"][rng.usize(..2)];
     let options = format!(
         "-n {RANKS} -k {k} --machines {} --spares 1 --checkpoint-every {every} --log-memory {log_memory} \
-         --failure-timeout {}ms",
+         --failure-timeout {}ms --checkpoints-in {}",
         2 * k - 1,
         settings.failure_timeout.as_millis(),
+        settings.checkpoints_in,
     );
     let program =
         if is_yardstick { Program::repeated("bench/halo.c", STEPS) } else { Program::new("orphans.c", "0") };

@@ -251,6 +251,9 @@ pub struct ResumeOptions {
     /// How often the job usually loses a machine [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub expect_loss_every: Option<Duration>,
+    /// Where machines keep each other's checkpoints [default: as before]
+    #[arg(long, value_name = "PLACE")]
+    pub checkpoints_in: Option<CheckpointsIn>,
     /// How long to wait for silent machines that hold the only copies [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub wait_for_machines: Option<Duration>,
@@ -264,6 +267,12 @@ pub struct ResumeOptions {
     /// Start each line of output with its rank
     #[arg(long)]
     pub tag_output: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CheckpointsIn {
+    Memory,
+    Store,
 }
 
 #[derive(Debug, Args)]
@@ -280,7 +289,7 @@ pub struct JobOptions {
     #[command(flatten)]
     pub binding: binding::BindingOptions,
 
-    /// Where each machine keeps checkpoints and spilled log, on its own disk
+    /// Where each machine keeps the checkpoints and log that its memory has no room for, on its own disk
     /// [default: under /var/tmp, or with --machines in the job directory]
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
@@ -311,6 +320,11 @@ pub struct JobOptions {
     /// Restart rank 0 just after the start and after three minutes, to show whether the program can be replayed
     #[arg(long)]
     pub rehearse: bool,
+    // `store` leaves two generations of checkpoints' worth of memory to others. Off, since a checkpoint then costs about twice as much.
+    // Turn it on where jobs share a machine and no control group divides its memory. See journal/checkpoints-in-memory.md.
+    /// Where machines keep each other's checkpoints: in `memory` if they fit there and otherwise in the store, or always in the `store`
+    #[arg(long, value_name = "PLACE", env = "REGROW_CHECKPOINTS_IN", default_value = "memory")]
+    pub checkpoints_in: CheckpointsIn,
     /// The most sender log that one rank keeps in memory [default: chosen from the machine's free memory, up to 16GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub log_memory: Option<u64>,

@@ -123,6 +123,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
         expect_loss_every: options.expect_loss_every,
+        stores_all_copies: options.checkpoints_in == crate::args::CheckpointsIn::Store,
         archive_every: options.archive_every,
         keep_archives: options.keep_archives,
         rebalance_after: options.rebalance_after,

@@ -2,8 +2,10 @@
 //! rest overflows to the store while the rank writes it.
 
 mod overflow;
+mod sample;
 mod warming;
 
+pub use sample::compressed_part;
 pub use warming::{Warming, private_bytes};
 
 use crate::blocking::{Pending, Workers};

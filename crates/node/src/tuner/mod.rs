@@ -7,6 +7,7 @@
 mod budgets;
 mod captures;
 mod cost;
+mod demand;
 mod memory;
 mod movers;
 mod peaks;
@@ -22,16 +23,18 @@ use crate::rank_process::RankProcess;
 use crate::staging::private_bytes;
 use budgets::Budgets;
 use cost::{CostMeter, Costs, Progress};
+use demand::Demand;
 use memory::Store;
 use movers::Movers;
 use peaks::Peaks;
 use regrow_control::{JobState, View, What};
-use regrow_job::Cause;
-use regrow_job::room::{ForVault, Room};
+use regrow_job::room::{ForVault, Pool, Room};
 use regrow_job::tuning::{Interval, IntervalReason, Sample, time_between_losses, worthwhile_log};
+use regrow_job::{Cause, Description};
 use regrow_protocol::Time;
 use regrow_protocol::machine::Machine;
-use regrow_vault::Allowance;
+use regrow_vault::{Allowance, Holdings, Vault};
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use shortages::Shortages;
 use std::collections::BTreeMap;
@@ -64,6 +67,7 @@ pub struct Tuner {
     next_look_at_store: Time,
     budgets: Budgets,
     movers: Movers,
+    demand: Demand,
     peaks: Peaks,
     shortages: Shortages,
     kept_reads: KeptReads,
@@ -85,6 +89,7 @@ impl Tuner {
             next_look_at_store: now,
             budgets: Budgets::default(),
             movers: Movers::default(),
+            demand: Demand::default(),
             peaks: Peaks::default(),
             shortages: Shortages::default(),
             kept_reads: KeptReads::default(),
@@ -142,12 +147,21 @@ impl Tuner {
             return;
         };
         let sizes = Vec::from_iter(state.rank_processes.values().map(RankProcess::size));
-        let room = find_room(available, store, &sizes, machine, state);
+        self.demand.tick(&sizes, state, now);
+        let room = find_room(available, store, &sizes, &self.demand, machine, state);
         let room = Room { regrowth: self.regrowth(room, state, now), ..room };
         self.shortages.note_size(room, state, now);
         captures::choose(room, &sizes, machine, state, &mut self.shortages);
         self.shortages.check(room, view, state, now);
-        allow_vault(room.for_vault(own_part(available, state)), room.generation(), state);
+        let part = room.for_vault(own_part(available, state));
+        // Staging is warmed once the ranks have their size.
+        let staged: u64 = state.rank_processes.values().map(|it| it.staging.resident()).sum();
+        let is_settled = room.checkpoints > 0 || staged >= room.ranks * room.state / 4 * 3;
+        allow_vault(
+            ForVault { ready: if is_settled { part.ready } else { 0 }, ..part },
+            room.generation(),
+            &state.vault,
+        );
         let (job, estimate) = (state.job.description(), Sample::estimated(room.state));
         // The job's age, since a daemon that has just joined would otherwise checkpoint as if the job were new.
         let watched = job.created.elapsed().unwrap_or_default();
@@ -198,8 +212,7 @@ impl Tuner {
             self.next_spare_review = now + time_to_review(available);
             let (daemons, _) = on_this_computer(state.me, &state.roster);
             let ranks = state.job.description().ranks.div_ceil(state.roster.machines.len().max(1) as u32);
-            let part = ForVault::of_spare(available / daemons.max(1) as u64, ranks.into());
-            allow_vault(part, part.buffers, state);
+            allow_as_spare(available / daemons.max(1) as u64, ranks, state.job.description(), &state.vault);
             self.movers.place(Duration::ZERO, Duration::ZERO, state, now);
         }
     }
@@ -233,8 +246,23 @@ fn time_to_review(available: u64) -> Duration {
     Duration::from_secs_f64(available as f64 / FASTEST_GROWTH).clamp(SOONEST_REVIEW, REVIEW_EVERY)
 }
 
-fn allow_vault(ForVault { buffers, is_frugal, growth }: ForVault, expected: u64, state: &DaemonState) {
-    state.vault.allow(Allowance { buffers, expected, is_frugal, growth });
+/// Also for a daemon that has yet to start its ranks.
+pub fn allow_as_spare(free: u64, ranks: u32, job: &Description, vault: &Vault) {
+    let part = ForVault::of_spare(free, ranks.into(), find_pool(job, vault), vault.is_store_in_memory());
+    allow_vault(part, part.buffers, vault);
+}
+
+fn allow_vault(part: ForVault, expected: u64, vault: &Vault) {
+    let ForVault { for_copies, most_for_copies, ready, buffers, is_frugal, growth } = part;
+    // The daemon maps its ranks' logs too.
+    let mappable = getrlimit(Resource::As).current.map_or(u64::MAX, |limit| limit / 8);
+    let (for_copies, ready) = (for_copies.min(mappable), ready.min(mappable));
+    vault.allow(Allowance { for_copies, most_for_copies, ready, buffers, expected, is_frugal, growth });
+}
+
+fn find_pool(job: &Description, vault: &Vault) -> Option<Pool> {
+    let Holdings { in_memory, two_generations } = (!job.stores_all_copies).then(|| vault.holdings())?;
+    Some(Pool { held: in_memory, measured: two_generations, wanted_by_logs: 0 })
 }
 
 /// This machine's part of what its computer has left. Daemons that share one divide that by their ranks.
@@ -243,13 +271,25 @@ fn own_part(bytes: u64, state: &DaemonState) -> u64 {
     bytes / neighbours.max(ranks) as u64 * ranks as u64
 }
 
-fn find_room(available: u64, store: Store, sizes: &[u64], machine: &Machine, state: &DaemonState) -> Room {
+fn find_room(
+    available: u64,
+    store: Store,
+    sizes: &[u64],
+    demand: &Demand,
+    machine: &Machine,
+    state: &DaemonState,
+) -> Room {
     let processes = || state.rank_processes.values();
     let ranks = sizes.len() as u64;
     let own = |bytes| own_part(bytes, state);
     let spilled: u64 = processes().map(|it| it.log.usage().1).sum();
     let logs =
         processes().map(|it| it.log.resident()).sum::<u64>() + if store.is_in_memory { spilled } else { 0 };
+    let job = state.job.description();
+    let interval = state.tuning.interval.as_ref().map(|it| Duration::from_millis(it.ms));
+    let wanted_by_logs = demand.logs_for(job.checkpoint_every.or(interval).unwrap_or_default());
+    let pool = find_pool(job, &state.vault).map(|pool| Pool { wanted_by_logs, ..pool });
+    let logs = logs + pool.filter(|_| !store.is_in_memory).map_or(0, |pool| pool.held);
     let staging: u64 = processes().map(|it| it.staging.resident()).sum();
     let arriving = processes().filter(|it| it.is_starting()).map(|it| it.image_len).sum();
     let replaced = |it: &RankProcess| it.stored_lens[usize::from(it.pinned.is_some())];
@@ -268,5 +308,7 @@ fn find_room(available: u64, store: Store, sizes: &[u64], machine: &Machine, sta
         state: sizes.iter().sum::<u64>().div_ceil(ranks),
         growth: processes().zip(sizes).map(|(it, size)| size.saturating_sub(replaced(it))).sum(),
         checkpoints: machine.statuses().map(|status| status.checkpoints).min().unwrap_or(0),
+        compressed_part: demand.compressed_part(),
+        pool,
     }
 }

@@ -75,7 +75,7 @@ impl Shortage {
                 memory(room.ample_memory()) + &store.unwrap_or_default()
             }
             Shortage::SmallStore => format!(
-                "{ranks}. Beside two checkpoints the store has {}, and a loss may need {} unless they compress",
+                "{ranks}. Beside two checkpoints the store has {}, and a loss may need {} unless they compress further",
                 mib(room.left_for_loss().unwrap_or(0)),
                 mib(needed_for_loss(room))
             ),

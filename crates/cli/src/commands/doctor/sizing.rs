@@ -8,7 +8,7 @@ use crate::words::units::duration;
 use bytesize::ByteSize;
 use regrow_control::deal_ranks;
 use regrow_job::Description;
-use regrow_job::room::{BASIC_LOG_BUDGET, LEAST_STAGING, Room};
+use regrow_job::room::{BASIC_LOG_BUDGET, LEAST_STAGING, Pool, Room};
 use regrow_job::tuning::{
     Interval, LARGEST_LOG_BUDGET, LONGEST_INTERVAL, Sample, time_between_losses, worthwhile_log,
 };
@@ -120,6 +120,8 @@ fn room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> Room {
         ranks,
         state,
         checkpoints: 0,
+        compressed_part: 1.0,
+        pool: (!job.stores_all_copies).then(Pool::default),
     }
 }
 
@@ -168,7 +170,8 @@ fn check_store(job: &Description, state: State, room: Room, name: &str, disk: Di
     let tails = room.stored_around_loss(job.first_log_budget());
     let at_worst = usually.saturating_add(tails).saturating_add(job.log_spill.saturating_mul(ranks));
     let free = ByteSize(disk.free);
-    if disk.free < usually {
+    let is_needed = room.limit_of_pool() == 0 || !state.is_known;
+    if is_needed && disk.free < usually {
         let text = format!(
             "{free} is free, and checkpoints need {}. Name a larger disk with --store.",
             ByteSize(usually)
@@ -183,7 +186,7 @@ fn check_store(job: &Description, state: State, room: Room, name: &str, disk: Di
         findings.on(name).warn(Topic::Store, text);
     }
     let needed = (generation as f64 / job.checkpoint_every.unwrap_or(LONGEST_INTERVAL).as_secs_f64()) as u64;
-    if state.is_known && disk.rate < needed {
+    if state.is_known && is_needed && disk.rate < needed {
         let text = format!(
             "a short trial wrote {} a second, and checkpoints need {}. Raise --checkpoint-every, or name a \
              faster disk with --store.",

@@ -301,6 +301,9 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
         rehearses: false,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         expect_loss_every: options.expect_loss_every.or(old.expect_loss_every),
+        stores_all_copies: options
+            .checkpoints_in
+            .map_or(old.stores_all_copies, |it| it == crate::args::CheckpointsIn::Store),
         wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
         home: describe::home_of(last.path()),
         ..old.clone()
