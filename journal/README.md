@@ -66,6 +66,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [One budget of memory](memory-budget.md) | each daemon measures what is free, divides the rest by one set of rules, and leaves room for the peaks that it has seen |
 | [Own schedules](own-schedules.md) | durability among neighbours in place of rounds; checked in the model and the simulator, and not yet on in the daemon |
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
+| [Checkpoints in memory](checkpoints-in-memory.md) | copies stay in a pool of pages where they fit, and the store takes the rest |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
