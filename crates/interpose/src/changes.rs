@@ -3,10 +3,9 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::{Place, flags_of, opens_for_change};
 use crate::undoing::calls::is_writable;
 use libc::*;
-use regrow_sys::Syscall;
+use regrow_sys::{Place, Syscall, opens_for_change};
 use std::os::fd::RawFd;
 
 /// What a call does to the file or the name that its path gives.
@@ -25,11 +24,9 @@ pub enum ByPath {
     Times,
 }
 
-pub fn by_path(call: Syscall, place: Place) -> Option<ByPath> {
+pub fn by_path(call: Syscall, _: Place) -> Option<ByPath> {
     Some(match call.number {
-        _ if let Some(flags) = flags_of(call, place) => {
-            opens_for_change(flags).then_some(ByPath::Open(flags))?
-        }
+        _ if let Some(flags) = call.open_flags() => opens_for_change(flags).then_some(ByPath::Open(flags))?,
         SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => ByPath::Make,
         SYS_link | SYS_linkat => ByPath::Link,
         SYS_unlink | SYS_unlinkat | SYS_rmdir => ByPath::Remove,
@@ -78,9 +75,9 @@ pub fn is_harmless_request(ioctl: Syscall) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::route::{NUMBERS, place_of, takes_descriptor};
     use crate::script::may_change;
     use crate::undoing::calls::changed_through_descriptor;
+    use regrow_sys::table::NUMBERS;
     use std::os::fd::AsRawFd;
 
     const LOOKS: [i64; 15] = [
@@ -105,7 +102,7 @@ mod tests {
     fn every_call_with_a_path_is_a_change_or_is_known_to_be_a_look() {
         for number in 0..NUMBERS as i64 {
             let mut call = Syscall { number, args: [O_WRONLY as usize; 6] };
-            let Some(place) = place_of(call) else { continue };
+            let Some(place) = call.place() else { continue };
             call.args[place.argument] = c"name".as_ptr() as usize;
             let is_change = !LOOKS.contains(&number);
             assert_eq!(
@@ -135,7 +132,7 @@ mod tests {
         for number in (0..NUMBERS as i64).filter(|&number| number != SYS_flock) {
             let is_copy = matches!(number, SYS_copy_file_range | SYS_splice);
             let call = Syscall { number, args: [fd, 0, if is_copy { fd } else { 0 }, 0, 0, 0] };
-            if takes_descriptor(call) {
+            if call.op().takes_descriptor() {
                 assert_eq!(changed_through_descriptor(call).is_some(), may_change(call, None), "{number}");
             }
         }

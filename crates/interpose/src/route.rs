@@ -11,20 +11,14 @@ mod tests;
 mod variants;
 
 use crate::children::{Start, pipes, segments};
+use crate::files;
 use crate::files::turns::{self, Step};
-use crate::files::{self, Place};
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{children, code, datagrams, identity, script, time, undoing};
 use libc::*;
-use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
-
-/// Greater than the number of any call that concerns us.
-pub const NUMBERS: usize = 512;
-
-const LAST_NUMBER: i64 = NUMBERS as i64 - 1;
-/// Every call before this has a [`Kind`], or a reason in `tests` for having none.
-const FIRST_UNKNOWN: i64 = 467;
+use regrow_sys::table::{BY_LOADER, NUMBERS};
+use regrow_sys::{Op, Place, Returned, Syscall, borrow, buffer, failure};
 
 /// The stubs look here before they save any register.
 pub static WATCHED: [bool; NUMBERS] = {
@@ -38,69 +32,14 @@ pub static WATCHED: [bool; NUMBERS] = {
 
 /// The gate needs to see every mask of signals, and every stack for them.
 pub const fn is_watched(number: i64) -> bool {
-    kind(number).is_some() || matches!(number, SYS_rt_sigprocmask | SYS_sigaltstack)
-}
-
-#[derive(Clone, Copy)]
-enum Kind {
-    /// A call by the dynamic loader.
-    Loader,
-    Clock,
-    Deadline,
-    /// It concerns us only because a checkpoint would end it.
-    Sleep,
-    /// The program may learn of `SIGTERM` by it.
-    Termination,
-    Identity,
-    Machine,
-    /// Another call can do the same.
-    Variant,
-    Start,
-    Leave,
-    Wait,
-    Signal,
-    Pipe,
-    Network,
-    /// It reaches what the kernel keeps for any process on this machine, and no receipt can hold.
-    Ipc(&'static str),
-    NewSegment,
-    MemoryFile,
-    /// It could reach files behind our back. Its callers have other ways, for older kernels.
-    Refused(&'static str),
-    Descriptor,
-    /// Changes memory, where a file may be mapped.
-    Memory,
-    /// Names a file. The arguments are a path, or a directory and a path.
-    Path {
-        at: Option<usize>,
-        path: usize,
-    },
-}
-
-impl Kind {
-    fn place(self, call: Syscall) -> Option<Place> {
-        let Kind::Path { at, path } = self else { return None };
-        Some(Place { directory: at.map_or(AT_FDCWD, |at| call.int(at)), argument: path })
-    }
-}
-
-/// Where the call's path is, if it has one.
-pub fn place_of(call: Syscall) -> Option<Place> {
-    kind(call.number)?.place(call)
-}
-
-pub fn takes_descriptor(call: Syscall) -> bool {
-    matches!(kind(call.number), Some(Kind::Descriptor))
-}
-
-/// Whether it may end or change a mapping of a file.
-pub fn changes_memory(call: Syscall) -> bool {
-    matches!(kind(call.number), Some(Kind::Memory)) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0
+    const _: () = assert!(BY_LOADER == regrow_code::loader::HOOKED);
+    !matches!(Syscall { number, args: [0; 6] }.op(), Op::Unwatched)
+        || matches!(number, SYS_rt_sigprocmask | SYS_sigaltstack)
 }
 
 /// Whether the call reaches something that others share, in a way that nothing here can follow.
 pub fn is_unseen(call: Syscall) -> bool {
-    matches!(kind(call.number), Some(Kind::Ipc(_) | Kind::Refused(_)))
+    matches!(call.op(), Op::Ipc(_) | Op::Refused(_))
         && !(call.number == SYS_shmat && segments::is_private(call.int(0)))
 }
 
@@ -112,100 +51,10 @@ pub enum Routed {
     StartsChild,
 }
 
-const fn kind(number: i64) -> Option<Kind> {
-    Some(match number {
-        regrow_code::loader::HOOKED => Kind::Loader,
-        SYS_clock_gettime | SYS_getrusage | SYS_times => Kind::Clock,
-        SYS_futex | SYS_clock_nanosleep | SYS_timer_settime | SYS_timerfd_settime => Kind::Deadline,
-        SYS_nanosleep | SYS_pause | SYS_rt_sigtimedwait => Kind::Sleep,
-        SYS_recvfrom | SYS_recvmsg | SYS_sendto | SYS_sendmsg | SYS_accept | SYS_accept4 | SYS_setsockopt => {
-            Kind::Sleep
-        }
-        SYS_sendmmsg | SYS_recvmmsg => Kind::Sleep,
-        SYS_gettid | SYS_getppid | SYS_kill | SYS_tkill | SYS_tgkill | SYS_rt_sigqueueinfo => Kind::Identity,
-        SYS_rt_tgsigqueueinfo | SYS_sched_getaffinity | SYS_sched_setaffinity | SYS_prlimit64 => {
-            Kind::Identity
-        }
-        SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
-        SYS_getpgrp | SYS_setpgid | SYS_setsid | SYS_timer_create | SYS_clock_getres => Kind::Identity,
-        SYS_getpid
-        | SYS_pidfd_send_signal
-        | SYS_kcmp
-        | SYS_ioprio_get
-        | SYS_ioprio_set
-        | SYS_perf_event_open
-        | SYS_sched_getparam
-        | SYS_sched_setparam
-        | SYS_sched_getscheduler
-        | SYS_sched_setscheduler
-        | SYS_sched_getattr
-        | SYS_sched_setattr
-        | SYS_sched_rr_get_interval
-        | SYS_get_robust_list
-        | SYS_move_pages
-        | SYS_migrate_pages
-        | SYS_process_vm_readv
-        | SYS_process_vm_writev => Kind::Identity,
-        SYS_getrandom | SYS_uname | SYS_sysinfo | SYS_getitimer | SYS_timer_gettime | SYS_timerfd_gettime
-        | SYS_adjtimex | SYS_clock_adjtime => Kind::Machine,
-        SYS_time | SYS_gettimeofday | SYS_getdents | SYS_eventfd | SYS_signalfd | SYS_getrlimit
-        | SYS_setrlimit | SYS_pkey_mprotect => Kind::Variant,
-        SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
-        SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
-        SYS_wait4 | SYS_waitid | SYS_rt_sigsuspend => Kind::Wait,
-        SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 | SYS_poll | SYS_ppoll => Kind::Pipe,
-        SYS_select | SYS_pselect6 | SYS_tee | SYS_vmsplice => Kind::Pipe,
-        SYS_epoll_ctl | SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => Kind::Pipe,
-        SYS_rt_sigaction => Kind::Signal,
-        SYS_signalfd4 | SYS_rt_sigpending => Kind::Termination,
-        SYS_memfd_create => Kind::MemoryFile,
-        SYS_shmget => Kind::NewSegment,
-        SYS_shmat => Kind::Ipc(segments::WHAT),
-        SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
-        SYS_msgsnd | SYS_msgrcv | SYS_mq_open => Kind::Ipc("a message queue"),
-        SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise => Kind::Memory,
-        SYS_mlock | SYS_mlock2 | SYS_mlockall => Kind::Memory,
-        SYS_connect | SYS_bind => Kind::Network,
-        SYS_openat2 => Kind::Refused("`openat2` with flags in `resolve`"),
-        SYS_remap_file_pages => Kind::Refused("`remap_file_pages`"),
-        SYS_io_setup => Kind::Refused("`io_setup`"),
-        SYS_io_uring_setup => Kind::Refused("`io_uring_setup`"),
-        SYS_open_by_handle_at => Kind::Refused("`open_by_handle_at`"),
-        463..=466 => Kind::Refused("`setxattrat`, `getxattrat`, `listxattrat` and `removexattrat`"),
-        FIRST_UNKNOWN..=LAST_NUMBER => Kind::Refused("a system call that is newer than Regrow"),
-
-        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 => Kind::Descriptor,
-        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_lseek => Kind::Descriptor,
-        SYS_close | SYS_close_range | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_flock => {
-            Kind::Descriptor
-        }
-        SYS_fstat | SYS_fstatfs | SYS_fgetxattr | SYS_flistxattr | SYS_ioctl | SYS_mmap => Kind::Descriptor,
-        SYS_fsync | SYS_fdatasync | SYS_sync_file_range | SYS_fadvise64 | SYS_readahead => Kind::Descriptor,
-        SYS_ftruncate | SYS_fallocate | SYS_fchmod | SYS_fchown | SYS_fchdir | SYS_getcwd => Kind::Descriptor,
-        SYS_fsetxattr | SYS_fremovexattr | SYS_sendfile | SYS_copy_file_range | SYS_splice => {
-            Kind::Descriptor
-        }
-
-        SYS_open | SYS_creat | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_statfs | SYS_chdir
-        | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr | SYS_setxattr | SYS_lsetxattr
-        | SYS_removexattr | SYS_lremovexattr | SYS_mkdir | SYS_rmdir | SYS_unlink | SYS_rename
-        | SYS_mknod | SYS_truncate | SYS_chmod | SYS_chown | SYS_lchown | SYS_utime | SYS_utimes => {
-            Kind::Path { at: None, path: 0 }
-        }
-        SYS_openat | SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 | SYS_readlinkat
-        | SYS_mkdirat | SYS_unlinkat | SYS_renameat | SYS_renameat2 | SYS_mknodat | SYS_fchmodat
-        | SYS_fchmodat2 | SYS_fchownat | SYS_utimensat | SYS_futimesat => Kind::Path { at: Some(0), path: 1 },
-        // What matters in a link is the name that it makes.
-        SYS_link | SYS_symlink => Kind::Path { at: None, path: 1 },
-        SYS_symlinkat => Kind::Path { at: Some(1), path: 2 },
-        SYS_linkat => Kind::Path { at: Some(2), path: 3 },
-        _ => return None,
-    })
-}
-
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
 pub fn route(call: Syscall, stack: usize) -> Routed {
-    if matches!(kind(call.number), Some(Kind::Start)) && !children::starts_thread(call) {
+    let op = call.op();
+    if op == Op::Start && !children::starts_thread(call) {
         crate::unplaced_output::note();
         threads::expect_child();
     }
@@ -213,17 +62,17 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return children::rehearsal::answer(call).map_or(Routed::Unwatched, Routed::Answered);
     }
     // A capture closes its own files through the C library, and nothing below may run while memory is being copied.
-    let Some(kind) = kind(call.number).filter(|_| !regrow_snapshot::is_copying()) else {
+    if op == Op::Unwatched || regrow_snapshot::is_copying() {
         return Routed::Unwatched;
-    };
+    }
     // That thread has descriptors of its own, whose numbers would be taken for the program's.
     if regrow_undo::is_recorders_thread() {
         return Routed::Unwatched;
     }
-    if matches!(kind, Kind::Descriptor | Kind::Path { .. }) && call.number != SYS_mmap {
+    if (op.takes_descriptor() || op.place().is_some()) && call.number != SYS_mmap {
         crate::note_acting_thread();
     }
-    if matches!(kind, Kind::Variant) {
+    if op == Op::Variant {
         return Routed::Answered(variants::answer(call));
     }
     if let Some(result) = files::trail::follow(call) {
@@ -253,12 +102,12 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     {
         return Routed::Answered(result);
     }
-    if changes_memory(call)
+    if (op == Op::Memory || matches!(op, Op::Map { flags, .. } if flags & MAP_FIXED != 0))
         && let Some(result) = files::before_remapping(call)
     {
         return Routed::Answered(result);
     }
-    if matches!(kind, Kind::Leave) {
+    if matches!(op, Op::Exec(_) | Op::Exit) {
         children::note_leaving(call);
     }
     if let Some(result) = crate::signals::interrupt_sleep(call) {
@@ -271,7 +120,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     files::stdin::before_call(call);
     script::companions::before_printing(call);
     if script::is_watched() && threads::is_rank() && !threads::is_inside() {
-        crate::Session::before_early_call(call, kind.place(call));
+        crate::Session::before_early_call(call, call.place());
     }
     if (script::is_watched() || undoing::others::is_child()) && !threads::is_rank() {
         call = files::inventory::with_aliases(call, &mut moved_paths);
@@ -282,31 +131,32 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     files::nfs::note_stores(call);
     let offset_turn = undoing::shared_offsets::OffsetTurn::take(call);
     let file_call = crate::outage::others::FileCall::begin(call);
-    let is_send = matches!(call.number, SYS_sendto | SYS_sendmsg | SYS_sendmmsg);
-    let result = match kind {
+    let result = match op {
         _ if let Some(result) = datagrams::route(call) => Some(result),
         _ if let Some(result) = files::sockets::route(call) => Some(result),
-        Kind::Sleep if is_send && undoing::others::is_child() => undoing::others::route(call),
-        Kind::Sleep if is_send && script::is_watched() && !threads::is_rank() => script::route(call, None),
-        Kind::Memory | Kind::Sleep | Kind::Termination => None,
-        Kind::Signal if script::is_watched() && crate::signals::is_wrapped_in_script(call.int(0)) => {
+        Op::Send if undoing::others::is_child() => undoing::others::route(call),
+        Op::Send if script::is_watched() && !threads::is_rank() => script::route(call, None),
+        Op::Memory | Op::Sleep | Op::Send | Op::Termination => None,
+        Op::Signal if script::is_watched() && crate::signals::is_wrapped_in_script(call.int(0)) => {
             crate::signals::set_action(call)
         }
-        Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
-        Kind::Deadline => time::wait(call),
+        Op::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
+        Op::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
-        Kind::Wait if script::is_watched() => script::route(call, None),
-        _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
+        Op::Wait if script::is_watched() => script::route(call, None),
+        _ if script::is_watched() && !threads::is_rank() => script::route(call, call.place()),
         _ if undoing::others::is_child() => undoing::others::route(call),
-        Kind::Start if threads::is_rank() => match children::start(call, stack) {
+        Op::Start if threads::is_rank() => match children::start(call, stack) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),
             Start::Live => return Routed::StartsChild,
         },
-        Kind::Descriptor if let Some(result) = children::use_shared_offset(call) => Some(result),
-        Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
-        Kind::Clock if threads::is_rank() => time::answer(call),
-        _ => answer(call, kind),
+        _ if let Some(result) = children::use_shared_offset(call) => Some(result),
+        _ if (op == Op::Pipe || op.takes_descriptor()) && pipes::concerns_us(call) && threads::is_rank() => {
+            pipes::route(call)
+        }
+        Op::Clock if threads::is_rank() => time::answer(call),
+        _ => answer(call),
     };
     if result == Some(undoing::redirects::FOLLOW_AGAIN) {
         return route(asked, stack);
@@ -319,11 +169,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
             .or_else(|| time::wait_through_checkpoints(call))
             .or_else(|| time::transfer_through_checkpoints(call));
     }
-    if let Some(place) = kind.place(call)
-        && files::flags_of(call, place).is_some()
-        && threads::is_rank()
-        && !threads::is_inside()
-    {
+    if matches!(op, Op::Open { .. }) && threads::is_rank() && !threads::is_inside() {
         // Any path, recorded or not, can lead to a channel that a child has.
         let fd = *result.get_or_insert_with(|| call.execute()) as i32;
         if fd >= 0 && files::is_unrecorded(fd) {
@@ -352,42 +198,43 @@ pub fn make(call: Syscall) -> Returned {
 }
 
 /// The call's result, or `None` if the C library should go on and make it.
-fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
-    match kind {
-        Kind::Loader | Kind::Clock | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
-        Kind::Sleep | Kind::Termination | Kind::Variant => None,
-        Kind::Descriptor if call.number != SYS_getdents64 && !files::concerns_us(call) => None,
-        _ if !threads::is_rank() => None,
+fn answer(call: Syscall) -> Option<Returned> {
+    let op = call.op();
+    if op.takes_descriptor() && !files::concerns_us(call) {
         // Regrow lists the processes too, to learn who else has a scratch file or a semaphore.
-        Kind::Descriptor if !files::concerns_us(call) && threads::is_inside() => None,
-        Kind::Descriptor if !files::concerns_us(call) => script::ids::list_in_rank(call),
-        Kind::Identity => children::address(call)
+        let is_listing = matches!(op, Op::List(_)) && threads::is_rank() && !threads::is_inside();
+        return is_listing.then(|| script::ids::list_in_rank(call))?;
+    }
+    match op {
+        Op::Loader | Op::Clock | Op::Start | Op::Pipe => None,
+        _ if !threads::is_rank() => None,
+        Op::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))
             .or_else(|| script::ids::check_in_rank(call, None).map(|it| identity::show_group(call, it))),
-        Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
-        Kind::Machine if call.number == SYS_getrandom && turns::has_thread_used_files() => ask_machine(call),
-        Kind::Machine => None,
-        Kind::Signal => crate::signals::set_action(call),
-        Kind::Leave => children::leave(call),
-        Kind::Wait => children::wait(call),
-        Kind::Network => warn_of_network(call).or_else(|| connect(call)),
-        Kind::NewSegment => segments::answer(call),
-        Kind::Ipc(what) => segments::answer(call).or_else(|| use_only_once(call, what)),
-        Kind::MemoryFile => {
+        Op::Machine if threads::is_recorded_thread() => ask_machine(call),
+        Op::Machine if call.number == SYS_getrandom && turns::has_thread_used_files() => ask_machine(call),
+        Op::Machine => None,
+        Op::Signal => crate::signals::set_action(call),
+        Op::Exec(_) | Op::Exit => children::leave(call),
+        Op::Wait => children::wait(call),
+        Op::Network => warn_of_network(call).or_else(|| connect(call)),
+        Op::NewSegment => segments::answer(call),
+        Op::Ipc(what) => segments::answer(call).or_else(|| use_only_once(call, what)),
+        Op::MemoryFile => {
             turns::enter(turns::Ask::Descriptor(AT_FDCWD), |session| session.create_in_memory(call))
         }
-        Kind::Refused(name) => {
+        Op::Refused(name) => {
             match (call.number == SYS_openat2).then(|| files::without_openat2(call)).flatten() {
-                Some(plain) => answer(plain, self::kind(plain.number)?),
+                Some(plain) => answer(plain),
                 None => files::refuse(name, rustix::io::Errno::NOSYS),
             }
         }
-        Kind::Descriptor => files::on_descriptor(call),
-        Kind::Path { .. } => {
-            let (place, mut translated) = (kind.place(call)?, call);
+        _ if op.takes_descriptor() => files::on_descriptor(call),
+        _ => {
+            let (place, mut translated) = (call.place()?, call);
             let mut paths = Vec::new();
-            for Place { argument, .. } in [Some(place), files::second_place(call)].into_iter().flatten() {
+            for Place { argument, .. } in call.places() {
                 if let Some(real) = identity::real_path(call.path(argument)) {
                     translated = translated.with(argument, paths.push_mut(real).as_ptr() as usize);
                 }

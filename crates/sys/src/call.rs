@@ -57,7 +57,7 @@ impl Syscall {
     }
 
     #[inline]
-    pub fn int(&self, index: usize) -> i32 {
+    pub const fn int(&self, index: usize) -> i32 {
         self.args[index] as i32
     }
 
@@ -68,16 +68,6 @@ impl Syscall {
             0 => &[],
             // SAFETY: the kernel would read a string there.
             address => unsafe { CStr::from_ptr(address as *const _) }.to_bytes(),
-        }
-    }
-
-    /// For any form of `stat`: the argument that it fills, and with how many bytes.
-    pub fn status(&self) -> Option<(usize, usize)> {
-        match self.number {
-            libc::SYS_stat | libc::SYS_lstat | libc::SYS_fstat => Some((1, size_of::<libc::stat>())),
-            libc::SYS_newfstatat => Some((2, size_of::<libc::stat>())),
-            libc::SYS_statx => Some((4, size_of::<libc::statx>())),
-            _ => None,
         }
     }
 

@@ -10,9 +10,12 @@ mod call;
 mod halt;
 pub mod limits;
 pub mod masks;
+mod op;
 pub mod paths;
 pub mod process;
 pub mod procfs;
+pub mod table;
 
 pub use call::{Returned, Syscall, at, borrow, buffer, failure, raw, returned};
 pub use halt::{end_incarnation, halt_by};
+pub use op::{Edited, End, Filled, Look, Made, Op, Place, Target, Transfer, opens_for_change};

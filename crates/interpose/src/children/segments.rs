@@ -12,8 +12,6 @@ use regrow_sys::process::real_pid;
 use regrow_sys::{Returned, Syscall, raw};
 use std::collections::BTreeMap;
 
-pub const WHAT: &str = "System V shared memory";
-
 /// The ids that nobody can have been told, and whether each has been attached.
 pub type Untold = BTreeMap<i32, bool>;
 
@@ -50,7 +48,7 @@ impl Session<'_> {
     pub(crate) fn disclose_segments(&mut self) {
         let untold = std::mem::take(&mut self.outside.children.untold_segments);
         if untold.into_iter().any(|(id, is_attached)| is_attached && is_private(id)) {
-            self.use_only_once(SYS_shmat, WHAT);
+            self.use_only_once(SYS_shmat, regrow_sys::table::SHARED_MEMORY);
         }
     }
 }

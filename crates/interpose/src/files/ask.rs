@@ -8,7 +8,7 @@ use crate::route::renumbering::{recount_links, renumber};
 use crate::session::Question;
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use regrow_sys::{Returned, Syscall, borrow, buffer};
+use regrow_sys::{Filled, Returned, Syscall, borrow, buffer};
 use std::os::fd::RawFd;
 
 /// A question, and the open files that have to be there for it to be asked live.
@@ -28,15 +28,6 @@ impl Asked {
     }
 }
 
-/// What a call writes in the program's memory.
-#[derive(Clone, Copy)]
-pub enum Filled {
-    /// At this argument, this many bytes, if it succeeds.
-    Whole(usize, usize),
-    /// At this argument, as many bytes as it returns. The next argument says how many fit.
-    Counted(usize),
-}
-
 impl Session<'_> {
     /// Records a call that fills as many bytes at `argument` as it returns.
     pub(crate) fn observe_counted(&mut self, call: Syscall, argument: usize) -> Returned {
@@ -52,7 +43,7 @@ impl Session<'_> {
             }
         };
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
-        let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
+        let (mut answer, place) = (vec![0; room], call.place());
         let (result, len, device, sighting) =
             self.remember_filling(asked.question, &mut answer, |session, answer| {
                 session.require_all(asked);

@@ -108,7 +108,7 @@ impl Session<'_> {
     /// Whether the file that a script has open can still be found. It makes no receipt.
     pub(crate) fn can_find_for_script(found: &mut Found) -> bool {
         found.kind != Kind::Regular
-            || !super::open::is_change(found.flags)
+            || !regrow_sys::opens_for_change(found.flags)
             || found.at.is_on_another_host()
             || found.at.follow(BRIEF).is_some()
     }

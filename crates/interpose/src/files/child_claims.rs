@@ -14,7 +14,7 @@ use super::claims::{Action, Claim, EVERYTHING, Log};
 use super::location::Location;
 use super::names::Name;
 use super::table::Inode;
-use super::{Place, bytes_written_by, parts, second_place};
+use super::{bytes_written_by, parts};
 use crate::changes::{self, ByPath};
 use crate::undoing::calls::{changed_through_descriptor, is_writable};
 use libc::*;
@@ -22,7 +22,7 @@ use regrow_shm::{Board, fd};
 use regrow_sys::paths::{MOST_LINKS, join};
 use regrow_sys::process::{real_pid, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Place, Syscall, borrow};
 use rustix::io::Result;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -83,7 +83,7 @@ pub fn end_claims_of_thread(call: Syscall) {
 
 /// In a child: comes before each call, so that no successor makes a change again over one of the child's.
 pub fn claim_for_child(call: Syscall) -> Result<()> {
-    if let Some(place) = crate::route::place_of(call) {
+    if let Some(place) = call.place() {
         claim_for_thread(&claims_by_path(call, place)?)
     } else {
         claim_by_descriptor(call)
@@ -106,7 +106,7 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
             vec![made, (flags & O_TRUNC != 0).then(edit).transpose()?.flatten()]
         }
         Some(ByPath::Move) => {
-            let (from, to) = (name(place)?, name(second_place(call).expect("a move has two paths"))?);
+            let (from, to) = (name(place)?, name(call.second_place().expect("a move has two paths"))?);
             vec![if_present(&from), if_present(&to), Some(to.claim(Action::MakeName))]
         }
         Some(ByPath::Remove) => vec![if_present(&name(place)?)],
@@ -130,7 +130,7 @@ fn created(call: Syscall, place: Place, flags: i32) -> Result<Name> {
 
 /// All that one call may change, for a caller that keeps no account of its claims.
 pub(super) fn claims_of_call(call: Syscall) -> Result<Vec<Claim>> {
-    if let Some(place) = crate::route::place_of(call) {
+    if let Some(place) = call.place() {
         return claims_by_path(call, place);
     }
     let changed = changed_through_descriptor(call).filter(|&(fd, _)| shareable(fd).is_some());

@@ -7,7 +7,7 @@ use super::lock_holders::{self, PATIENCE, STILL_HELD, Vigil};
 use super::lock_records::Strength;
 use libc::{EINTR, F_GETLK, F_OFD_GETLK, SYS_fcntl};
 use regrow_shm::{Board, clock};
-use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
+use regrow_sys::{Op, Returned, Syscall, borrow, failure, halt_by};
 use std::os::fd::BorrowedFd;
 
 fn halt_for_holder(board: &Board<BorrowedFd>) -> ! {
@@ -16,7 +16,7 @@ fn halt_for_holder(board: &Board<BorrowedFd>) -> ! {
 
 /// Takes a lock or asks about it. `None` if the call is for something else.
 pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    let fd = Some(call.int(0)).filter(|&fd| fd >= 0 && is_lock_call(call))?;
+    let fd = Some(call.int(0)).filter(|&fd| fd >= 0 && matches!(call.op(), Op::Lock { .. }))?;
     let flags = rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32;
     let wanted =
         request(call, flags, |whence| origin(fd, whence)).filter(|it| it.strength != Strength::None)?;

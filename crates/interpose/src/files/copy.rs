@@ -1,12 +1,12 @@
 //! `sendfile`, `copy_file_range` and `splice`. What they copy must be recorded, so each becomes reads and writes.
 
-use super::ask::{Asked, Filled};
+use super::ask::Asked;
 use super::table::is_listed;
 use super::turns::{self, Ask};
 use crate::route::{Routed, route};
 use crate::session::Question;
 use libc::*;
-use regrow_sys::{Returned, Syscall, borrow, failure};
+use regrow_sys::{Filled, Returned, Syscall, borrow, failure};
 
 /// What a pipe holds.
 const PIECE: usize = 64 << 10;

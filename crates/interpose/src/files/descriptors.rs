@@ -1,6 +1,6 @@
 //! Calls that take a descriptor: which are recorded, and which module deals with each.
 
-use super::ask::{Asked, Filled};
+use super::ask::Asked;
 use super::table::{State, is_listed};
 use super::turns::{self, Ask};
 use super::{copy, in_pieces, locks, refuse};
@@ -11,7 +11,7 @@ use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::fd;
 use regrow_sys::limits::{lift_if_tight, lift_limits};
-use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
+use regrow_sys::{Filled, Returned, Syscall, borrow, buffer, failure};
 use rustix::io::{Errno, FdFlags};
 use std::ops::RangeInclusive;
 use std::os::fd::RawFd;

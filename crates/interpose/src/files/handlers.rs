@@ -5,11 +5,11 @@
 use super::child_claims::claims_of_call;
 use super::claims::Log;
 use super::table::is_listed;
-use super::{concerns_us, flags_of, paths, sync_for_others};
+use super::{concerns_us, paths, sync_for_others};
 use crate::fence::{self, Fence};
 use crate::outage::patiently;
 use crate::undoing::{complaint, others};
-use crate::{Session, children, route};
+use crate::{Session, children};
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::{Returned, Syscall, borrow, halt_by};
@@ -40,12 +40,12 @@ fn holder(rank: u32, reports: u64) -> String {
 
 /// Whether a capture makes up for the lack of a record of this call. `None` if none is needed.
 fn is_transient(call: Syscall) -> Option<bool> {
-    match (call.number, route::place_of(call)) {
+    match (call.number, call.place()) {
         (_, Some(place)) => paths::is_recorded_change(call, place).then_some(call.number != SYS_chdir),
         (SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork, _) => children::is_unannounced(call).then_some(false),
         (SYS_write | SYS_writev, _) if children::pipes::is_copied_to_logs(call.int(0)) => Some(false),
         _ if children::pipes::is_vector_for_logs(call) => Some(false),
-        _ if !route::takes_descriptor(call) || !concerns_us(call) => None,
+        _ if !call.op().takes_descriptor() || !concerns_us(call) => None,
         (SYS_ioctl, _) => crate::changes::through_descriptor(call).map(|_| true),
         (SYS_getcwd | SYS_fstat | SYS_fstatfs | SYS_pread64 | SYS_preadv, _) => None,
         // A reserved number is none of the program's. A restore's own files get those if the program has all that are lower.
@@ -74,7 +74,7 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
     others::prepare(&board, call).or_else(|| {
         let changed = crate::lease::change(&board, call, call);
-        if route::place_of(call).and_then(|place| flags_of(call, place)).is_none() {
+        if call.open_flags().is_none() {
             return changed;
         }
         let opened = changed.unwrap_or_else(|| call.execute());

@@ -4,15 +4,14 @@
 
 use super::ask::Asked;
 use super::names::Name;
-use super::paths::Place;
 use super::pinned::LOOK_AGAIN;
 use super::table::{Inode, Kind, State, examine};
 use crate::Session;
 use crate::session::Question;
-use libc::{AT_FDCWD, SYS_renameat, SYS_unlink, SYS_unlinkat};
+use libc::{AT_FDCWD, SYS_renameat, SYS_unlink};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{join, parent, start_of_last};
-use regrow_sys::{Returned, Syscall, borrow};
+use regrow_sys::{Op, Place, Returned, Syscall, borrow};
 use std::os::fd::RawFd;
 
 /// The hidden name of each such file.
@@ -33,7 +32,7 @@ impl Session<'_> {
                 && it.state != State::Scratch
                 && matches!(it.found.kind, Kind::Regular | Kind::Input)
         });
-        let is_plain = call.number == SYS_unlink || call.number == SYS_unlinkat && call.int(2) == 0;
+        let is_plain = matches!(call.op(), Op::Remove { flags: 0, .. });
         let fd = *open
             .first()
             .filter(|_| is_plain && name.directory.host.is_none() && !files.hidden.contains_key(&shown))?;
@@ -49,7 +48,7 @@ impl Session<'_> {
         let directory = place.directory as usize;
         let args = [directory, call.args[place.argument], directory, to.as_ptr() as usize, 0, 0];
         let places = [1, 3].map(|argument| Place { argument, ..place });
-        let result = self.rename(Syscall { number: SYS_renameat, args }, places, asked);
+        let result = self.rename(Syscall { number: SYS_renameat, args }, places, 0, asked);
         self.outside.files.hidden.extend((result == 0).then_some((shown, hidden)));
         Some(result)
     }
@@ -78,8 +77,10 @@ impl Session<'_> {
         let Some(hidden) = self.outside.files.hidden.get(&shown) else { return };
         let path = [&join(parent(last_seen), hidden)[..], b"\0"].concat();
         let call = Syscall { number: SYS_unlink, args: [path.as_ptr() as usize, 0, 0, 0, 0, 0] };
-        let (place, asked) =
-            (Place { directory: AT_FDCWD, argument: 0 }, Asked::plain(Question::about(SYS_unlink, 0)));
+        let (place, asked) = (
+            Place { directory: AT_FDCWD, argument: 0, follows: false },
+            Asked::plain(Question::about(SYS_unlink, 0)),
+        );
         let _lifted = lift_limits();
         while self.remove_name(call, place, asked) == LOOK_AGAIN {}
         self.outside.files.hidden.remove(&shown);

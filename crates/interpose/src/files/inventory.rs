@@ -9,8 +9,8 @@ mod election;
 pub use aliases::with_aliases;
 pub(crate) use election::Election;
 
+use super::is_in_system;
 use super::own_disk::this_host;
-use super::{Place, flags_of, is_in_system, second_place};
 use crate::script::{is_a_file, named_file};
 use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::unsynced;
@@ -19,7 +19,7 @@ use regrow_shm::Board;
 use regrow_sys::paths::{MOST_LINKS, join, parent, show, start_of_last};
 use regrow_sys::process::{is_command, real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Syscall, at, borrow, halt_by};
+use regrow_sys::{Place, Syscall, at, borrow, halt_by};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
@@ -168,11 +168,11 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         }
         SYS_sendfile => return read(1),
         SYS_mmap if call.int(3) & MAP_ANONYMOUS == 0 => return read(4),
-        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0 }),
-        _ => crate::route::place_of(call),
+        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0, follows: true }),
+        _ => call.place(),
     };
     let Some(place) = place.filter(|place| !call.path(place.argument).is_empty()) else { return Vec::new() };
-    let how = match (call.number, flags_of(call, place)) {
+    let how = match (call.number, call.open_flags()) {
         (_, Some(flags)) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Use::Find,
         (_, Some(flags)) if flags & (O_CREAT | O_TRUNC) == O_CREAT | O_TRUNC => Use::Replace,
         (_, Some(flags)) if flags & O_TRUNC != 0 => Use::Write,
@@ -201,7 +201,7 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         RENAME_NOREPLACE => Use::Find,
         _ => Use::List(usize::MAX),
     };
-    uses.extend(second_place(call).map(|place| (named(call, place, false), second)));
+    uses.extend(call.second_place().map(|place| (named(call, place, false), second)));
     uses
 }
 
@@ -299,7 +299,7 @@ fn is_vain_removal(is_for_directory: bool, path: &[u8]) -> bool {
 /// What a call that names a file is about to change. A change that is bound to fail must not be listed, since a name would
 /// pass for replaced or deleted.
 fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change)> {
-    let flags = flags_of(call, place);
+    let flags = call.open_flags();
     let is_opening = flags.is_some_and(|it| it & (O_WRONLY | O_CREAT | O_TRUNC) != 0 && it & O_PATH == 0);
     let is_attribute = matches!(
         call.number,
@@ -337,7 +337,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
             let mode = status(&path).map_or(call.args[place.argument + 1] as u32, |it| it.st_mode & 0o7777);
             Change::Directory { mode, is_new: kind.is_none() }
         }
-        (None, None) if let Some(source) = second_place(call).filter(|_| makes_name(call)) => {
+        (None, None) if let Some(source) = call.second_place().filter(|_| makes_name(call)) => {
             return vec![(named(call, source, true), Change::Linked), (path, Change::Made { is_new: true })];
         }
         (None, None) if makes_name(call) => Change::Made { is_new: true },
@@ -348,7 +348,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
             Change::Removed
         }
         (None, Some(S_IFREG | S_IFDIR | S_IFLNK))
-            if let Some(to) = second_place(call).filter(|_| is_rename(call)) =>
+            if let Some(to) = call.second_place().filter(|_| is_rename(call)) =>
         {
             let (to, device) =
                 (named(call, to, false), |path: &[u8]| status(parent(path)).map(|it| it.st_dev));
@@ -393,7 +393,7 @@ fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
     if matches!(call.number, SYS_execve | SYS_execveat) || !crate::script::may_change(call, Some(place)) {
         return;
     }
-    for place in [place].into_iter().chain(second_place(call)) {
+    for place in [place].into_iter().chain(call.second_place()) {
         let path = match call.path(place.argument) {
             [] => path_of(place.directory),
             _ => named(call, place, false),
@@ -408,11 +408,11 @@ fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
 
 /// Comes before a call that may change a name. An [`Election`] is listed as it is held.
 pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result<()> {
-    match crate::route::place_of(call).filter(|_| board.lists_own_disks()) {
+    match call.place().filter(|_| board.lists_own_disks()) {
         Some(place) => {
             note_unsynced(board, call, place);
             // This is not listed, and may open a later file that has the name and the number of one that is.
-            if flags_of(call, place).is_some_and(|flags| flags & O_ACCMODE == O_RDWR) {
+            if call.open_flags().is_some_and(|flags| flags & O_ACCMODE == O_RDWR) {
                 LISTED.iter().for_each(|it| it.store(0, Relaxed));
             }
             let list = || append(board, cut, changes(call, place, &viewer(board)));

@@ -165,12 +165,6 @@ pub(super) fn origin(fd: RawFd, whence: i32) -> i64 {
     (if whence == SEEK_CUR { rustix::fs::tell(borrow(fd)) } else { size() }).unwrap_or(0) as i64
 }
 
-/// Whether the call takes, releases or asks about a lock.
-pub fn is_lock_call(call: Syscall) -> bool {
-    let commands = [F_SETLK, F_SETLKW, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_OFD_GETLK];
-    call.number == SYS_flock || call.number == SYS_fcntl && commands.contains(&call.int(1))
-}
-
 /// The kernel shows a process's lock only at the descriptor through which it was taken.
 pub(super) fn shown_locks_replaced_by(fd: RawFd, wanted: &Lock) -> Vec<(RawFd, Lock)> {
     let inode = |fd| rustix::fs::fstat(borrow(fd)).ok().map(|it| (it.st_dev, it.st_ino));

@@ -24,19 +24,18 @@ pub use in_flight::MOST_SOUGHT;
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
-use super::flags_of;
 use super::location::{Location, THOROUGH, refresh, reopen};
 use super::scratch::is_mapped_anywhere;
 use super::write::Written;
 use crate::Session;
 use crate::outage::patiently;
-use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_fcntl, SYS_pwrite64};
+use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_pwrite64};
 use regrow_protocol::halt::MAY_BE_WRONG;
 use regrow_shm::{Board, clock, fd};
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::process::{sleep, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, borrow};
+use regrow_sys::{Op, Returned, Syscall, borrow};
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
 use serde::{Deserialize, Serialize};
@@ -186,8 +185,7 @@ fn read_list(log: &mut Log) -> rustix::io::Result<Vec<u8>> {
 }
 
 fn name_in(call: Syscall) -> Vec<u8> {
-    crate::route::place_of(call)
-        .map_or_else(|| path_of(call.int(0)), |place| call.path(place.argument).into())
+    call.place().map_or_else(|| path_of(call.int(0)), |place| call.path(place.argument).into())
 }
 
 fn last_read(file: RawFd) -> Option<Timespec> {
@@ -223,7 +221,7 @@ fn helpers_prefix(board: &Board<BorrowedFd>) -> String {
 
 /// In a script, a child or a signal handler, whose `call` has succeeded after the end of the lease.
 pub fn note_late_call(board: &Board<BorrowedFd>, call: Syscall) {
-    let flags = crate::route::place_of(call).and_then(|place| flags_of(call, place));
+    let flags = call.open_flags();
     if flags.is_some_and(|flags| flags & (O_CREAT | O_TRUNC) == 0) {
         return;
     }
@@ -236,9 +234,9 @@ pub fn note_late_call(board: &Board<BorrowedFd>, call: Syscall) {
 
 /// Comes before each call by any process of the job.
 pub fn note_unseen_reads(call: Syscall) {
-    let flags = match crate::route::place_of(call) {
-        Some(place) => flags_of(call, place),
-        None => (call.number == SYS_fcntl && call.int(1) == F_SETFL).then_some(call.int(2)),
+    let flags = match call.op() {
+        Op::Control { command: F_SETFL, .. } => Some(call.int(2)),
+        _ => call.open_flags(),
     };
     if flags.is_some_and(|flags| flags & O_NOATIME != 0)
         && let Some(board) = Board::lent().or_else(Board::inherited)

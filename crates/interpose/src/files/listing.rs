@@ -3,10 +3,10 @@
 //! An offset in a directory does not outlast a resume, since the files that are put back get other places in it. A listing
 //! that went on from there would skip some files, or give them twice.
 
-use super::ask::{Asked, Filled};
+use super::ask::Asked;
 use crate::Session;
 use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};
-use regrow_sys::{Returned, Syscall, borrow, buffer};
+use regrow_sys::{Filled, Returned, Syscall, borrow, buffer};
 
 const CHUNK: usize = 32 << 10;
 

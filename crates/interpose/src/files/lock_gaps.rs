@@ -10,13 +10,12 @@ use super::claims::{Action, Claim, Key, Log, Tick, key};
 use super::file_times::{FileTime, SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, inode_of, time_of, version, version_of};
-use super::{Place, flags_of, second_place};
 use crate::{Session, doubt};
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, show};
 use regrow_sys::process::sleep;
-use regrow_sys::{Syscall, at, borrow, halt_by};
+use regrow_sys::{Place, Syscall, at, borrow, halt_by};
 use regrow_undo::identity::status_with_true_times;
 use regrow_undo::inputs::Input;
 use rustix::fs::{Mode, OFlags, Statx};
@@ -225,7 +224,7 @@ fn name_of_gaps(rank: u32) -> Vec<u8> {
 /// The files that a call opens or changes, by their names or by its descriptor.
 fn named_by(call: Syscall) -> Vec<OwnedFd> {
     use libc::{SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
-    let Some(first) = crate::route::place_of(call) else {
+    let Some(first) = call.place() else {
         return Vec::from_iter(reopen(call.int(0), OFlags::PATH));
     };
     let mut flags = OFlags::PATH | OFlags::CLOEXEC;
@@ -237,13 +236,13 @@ fn named_by(call: Syscall) -> Vec<OwnedFd> {
         [] => reopen(place.directory, OFlags::PATH).ok(),
         path => rustix::fs::openat(at(place.directory), path, flags, Mode::empty()).ok(),
     };
-    [first].into_iter().chain(second_place(call)).filter_map(open).collect()
+    [first].into_iter().chain(call.second_place()).filter_map(open).collect()
 }
 
 /// Comes before each call by a child or a script.
 pub fn check_for_others(call: Syscall) {
-    let Some(place) = crate::route::place_of(call) else { return };
-    let flags = flags_of(call, place);
+    let Some(place) = call.place() else { return };
+    let flags = call.open_flags();
     if flags.is_none() && !super::paths::is_recorded_change(call, place) {
         return;
     }
@@ -258,7 +257,7 @@ pub fn check_for_others(call: Syscall) {
             .iter()
             .map(|gap| gap.end + 3 * SKEW / 2)
             .max()
-            .filter(|_| flags.is_some_and(super::open::is_change));
+            .filter(|_| flags.is_some_and(regrow_sys::opens_for_change));
         sleep(end.unwrap_or_default().saturating_sub(calendar()).min(2 * SKEW));
         for file in named_by(call) {
             if let (Some((gap, at)), _) = find_intruded(&log, &gaps, file.as_fd(), |it| cleared.contains(it))?
@@ -357,7 +356,7 @@ impl Session<'_> {
 
     /// Live, before any change but a write. Merely to open a file is no use of it.
     pub(super) fn require_no_intruder_for(&mut self, call: Syscall) {
-        let flags = crate::route::place_of(call).and_then(|place| flags_of(call, place));
+        let flags = call.open_flags();
         let is_change = flags.is_none_or(|flags| flags & libc::O_TRUNC != 0);
         self.require_no_intruder_unless(|| if is_change { named_by(call) } else { Vec::new() }, |_| false);
     }

@@ -7,7 +7,7 @@
 //! The kernel may keep the lock of a replaced rank for good (`lock_holders`). A rank then *borrows* it: that lock keeps
 //! other processes out, and the records alone keep the ranks apart.
 
-use super::ask::{Asked, Filled};
+use super::ask::Asked;
 use super::claims::{Key, Log};
 use super::descriptors::with_file;
 use super::kernel_locks::{Pauses, give_back, is_taken, locks_shown_by, origin, request, set, waits};
@@ -23,7 +23,7 @@ use regrow_protocol::rank::Recalled;
 use regrow_shm::clock;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
-use regrow_sys::{Returned, Syscall, borrow, failure};
+use regrow_sys::{Filled, Returned, Syscall, borrow, failure};
 use regrow_undo::identity::true_size;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};

@@ -87,18 +87,16 @@ pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, flaw_of_buffers, is_unrecorded, on_descriptor, parts,
     replace_descriptor,
 };
-pub use kernel_locks::{is_lock_call, locks_shown_by};
+pub use kernel_locks::locks_shown_by;
 pub use late::{end_helpers_change, note_helpers_change, note_late_call, note_unseen_reads};
 pub use leg::{await_resumed_ranks, check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
 pub use location::reopen;
 pub use mapping::has_file;
 pub use mapping::{before_remapping, shared_file_at};
-pub use open::{flags_of, is_change as opens_for_change, open_descriptors, without_openat2};
+pub use open::{open_descriptors, without_openat2};
 pub use own_disk::{forget_host, this_host};
-pub use paths::{
-    Place, descriptor_named, expect_replay, is_in_system, note_beginning_of_replay, on_path, second_place,
-};
+pub use paths::{descriptor_named, expect_replay, is_in_system, note_beginning_of_replay, on_path};
 pub use scratch::Kept;
 pub use script_locks::{ProcessLocks, doubt_lock};
 pub use table::Found;

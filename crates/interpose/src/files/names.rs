@@ -6,13 +6,13 @@ use super::claims::{Action, Claim, Rival, Tick, key};
 use super::file_times::{FileTime, calendar};
 use super::late::effects;
 use super::location::{Location, THOROUGH, open_path};
-use super::paths::{Place, descriptor_named};
+use super::paths::descriptor_named;
 use super::table::{Inode, State, examine, inode_of};
 use crate::Session;
 use crate::outage::is_outage;
 use libc::*;
 use regrow_sys::paths::{join, moved, show, start_of_last};
-use regrow_sys::{Returned, Syscall, at};
+use regrow_sys::{Place, Returned, Syscall, at};
 use regrow_undo::identity::{FileId, status_with_true_times};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Result;
@@ -185,8 +185,7 @@ impl Session<'_> {
         result
     }
 
-    pub(super) fn rename(&mut self, call: Syscall, places: [Place; 2], asked: Asked) -> Returned {
-        let flags = if call.number == SYS_renameat2 { call.args[4] as u32 } else { 0 };
+    pub(super) fn rename(&mut self, call: Syscall, places: [Place; 2], flags: u32, asked: Asked) -> Returned {
         let intent = self.announce_names(call, places, asked);
         let (from, to, swaps) = (&intent.before.1[0], &intent.before.1[1], flags & RENAME_EXCHANGE != 0);
         let (old, new, is_void) = (from.path(), to.path(), from.id() == to.id());

@@ -2,17 +2,15 @@
 
 use super::location::open_path;
 use super::table::{File, Found, Kind, State};
-use super::{Place, second_place};
 use crate::Session;
 use crate::outage::is_outage;
-use crate::route::place_of;
 use libc::*;
 use regrow_nfs::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, is_regular, refresh_at};
 use regrow_shm::{Board, clock};
 use regrow_sys::paths::{parent, show};
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, at, borrow, buffer, failure, returned};
+use regrow_sys::{Place, Returned, Syscall, at, borrow, buffer, failure, returned};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
@@ -45,10 +43,10 @@ pub fn is_deleted_on_server(fd: RawFd) -> bool {
 /// Comes before a live call by any process of the job.
 pub fn refresh_for(call: Syscall) -> Result<()> {
     let first = match call.number {
-        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0 }),
-        _ => place_of(call),
+        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0, follows: true }),
+        _ => call.place(),
     };
-    for place in [first, second_place(call)].into_iter().flatten() {
+    for place in [first, call.second_place()].into_iter().flatten() {
         only_outage(refresh_at(at(place.directory), call.path(place.argument)))?;
     }
     let refresh = || for_descriptor(call.int(0), |file| refresh_at(file, b""));
@@ -142,8 +140,8 @@ pub fn answer_for_others(call: Syscall) -> Option<Returned> {
 
 /// Makes an opening for reading.
 fn open_undelegated(call: Syscall) -> Option<Returned> {
-    let place = place_of(call)?;
-    let flags = super::flags_of(call, place).filter(|&flags| !super::open::is_change(flags))?;
+    let place = call.place()?;
+    let flags = call.open_flags().filter(|&flags| !regrow_sys::opens_for_change(flags))?;
     let asked = OFlags::from_bits_retain(flags as u32);
     regrow_nfs::may_be_delegated(at(place.directory), call.path(place.argument), asked).then_some(())?;
     let result = call.with(place.argument + 1, (flags | O_DIRECT) as usize).execute();
@@ -208,7 +206,7 @@ impl Session<'_> {
     /// Live, before one of the rank's own calls.
     pub(super) fn refresh_for(&mut self, call: Syscall) {
         if refresh_for(call).is_err() {
-            let name = place_of(call).map_or(&b"an open file"[..], |place| call.path(place.argument));
+            let name = call.place().map_or(&b"an open file"[..], |place| call.path(place.argument));
             self.wait_out(&format!("look at {}", show(name)), |_| refresh_for(call));
         }
         let (fd, table) = (call.int(0), &self.outside.files.table);

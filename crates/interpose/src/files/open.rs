@@ -7,7 +7,6 @@ use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
 use super::nfs::{only_outage, open_despite_creation, with_flags_for_nfs};
-use super::paths::Place;
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
 use crate::Session;
@@ -17,24 +16,11 @@ use libc::*;
 use regrow_sys::paths::{MOST_LINKS, file_name, join, parent, show};
 use regrow_sys::process::{real_pid, sleep, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, at, borrow, failure};
+use regrow_sys::{Place, Returned, Syscall, at, borrow, failure, opens_for_change};
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, FdFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
-
-/// `None` if the call does not open anything.
-pub fn flags_of(call: Syscall, place: Place) -> Option<i32> {
-    match call.number {
-        SYS_open | SYS_openat => Some(call.int(place.argument + 1)),
-        SYS_creat => Some(O_CREAT | O_WRONLY | O_TRUNC),
-        _ => None,
-    }
-}
-
-pub fn is_change(flags: i32) -> bool {
-    flags & (O_ACCMODE | O_CREAT | O_TRUNC) != 0 && flags & O_PATH == 0
-}
 
 /// The same call as `openat`, unless it restricts how the path is resolved.
 pub fn without_openat2(call: Syscall) -> Option<Syscall> {
@@ -135,10 +121,9 @@ impl Target {
 type Opened = (Returned, Option<Found>);
 
 impl Session<'_> {
-    pub(super) fn open(&mut self, call: Syscall, place: Place, flags: i32, asked: Asked) -> Returned {
-        let mode = call.args[place.argument + if call.number == SYS_creat { 1 } else { 2 }];
-        let args = [place.directory as usize, call.args[place.argument], flags as usize, mode, 0, 0];
-        let (call, place) = (Syscall { number: SYS_openat, args }, Place { argument: 1, ..place });
+    pub(super) fn open(&mut self, call: Syscall, flags: i32, asked: Asked) -> Returned {
+        let call = call.with_directories();
+        let place = call.place().expect("it opens a path");
         // Known only if this incarnation has opened it.
         let mut inode = None;
         let (result, found) = loop {
@@ -191,7 +176,7 @@ impl Session<'_> {
         let scratch =
             self.outside.files.table.select(|file| file.state == State::Scratch && file.found.shown == shown);
         let is_new_scratch = flags & O_TMPFILE == O_TMPFILE;
-        if is_change(flags) && !is_new_scratch && scratch.is_empty() {
+        if opens_for_change(flags) && !is_new_scratch && scratch.is_empty() {
             // That is how `mkstemp` and Python's `tempfile` make theirs.
             self.note_written(&found, flags & O_EXCL != 0 && call.int(place.argument + 2) == 0o600);
         }
@@ -386,7 +371,7 @@ impl Session<'_> {
         if files.own_disk.spans_hosts
             && found.at.host.is_some()
             && found.kind != Kind::Directory
-            && !is_change(flags)
+            && !opens_for_change(flags)
         {
             // To open and close a file that the rank has too would drop its locks.
             found.digest = match files.table.select(|file| file.inode == inode).first() {
@@ -417,7 +402,7 @@ impl Session<'_> {
             S_IFDIR | S_IFREG if matches!(system, PROC_SUPER_MAGIC | SYSFS_MAGIC) => Kind::Generated,
             S_IFDIR if status.stx_nlink == 0 => Kind::Removed,
             S_IFDIR | S_IFLNK => Kind::Directory,
-            S_IFREG if status.stx_size >= LARGE && !is_change(flags) && is_protected() => Kind::Input,
+            S_IFREG if status.stx_size >= LARGE && !opens_for_change(flags) && is_protected() => Kind::Input,
             S_IFREG => Kind::Regular,
             // Null, zero, full and the random ones.
             S_IFCHR if status.stx_rdev_major == 1 => Kind::Generated,
@@ -437,7 +422,7 @@ impl Session<'_> {
         let may_be_copied = files.own_disk.spans_hosts
             && at.host.is_some()
             && matches!(kind, Kind::Regular | Kind::Input)
-            && !is_change(flags);
+            && !opens_for_change(flags);
         if may_be_copied {
             files.own_disk.note_read(&at.path);
         }

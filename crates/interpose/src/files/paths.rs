@@ -2,7 +2,7 @@
 //!
 //! All are, whatever the file is called, except for reading the operating system and looking at devices.
 
-use super::ask::{Asked, Filled};
+use super::ask::Asked;
 use super::table::is_listed;
 use super::turns::{self, Ask};
 use super::{open, refuse};
@@ -11,7 +11,7 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::paths::{components, is_within, show};
-use regrow_sys::{Returned, Syscall, buffer};
+use regrow_sys::{Op, Place, Returned, Syscall, buffer};
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
@@ -43,13 +43,6 @@ const TELLING: [&[u8]; 5] =
 /// These describe the process as it really is, and replay must see that too.
 const OWN: [&[u8]; 4] = [b"/proc/self/maps", b"/proc/self/fd", b"/proc/self/fdinfo", b"/proc/self/task"];
 const ACCELERATORS: [&[u8]; 4] = [b"/dev/nvidia", b"/dev/dri/", b"/dev/kfd", b"/dev/infiniband/"];
-
-/// Where a call's path is: which argument, and the directory that it is relative to.
-#[derive(Clone, Copy)]
-pub struct Place {
-    pub directory: RawFd,
-    pub argument: usize,
-}
 
 pub fn is_in_system(path: &[u8]) -> bool {
     is_within(path, &SYSTEM)
@@ -107,35 +100,10 @@ fn is_recorded(call: Syscall, place: Place, is_change: bool) -> bool {
     }
 }
 
-/// The other path of a call that has two.
-pub fn second_place(call: Syscall) -> Option<Place> {
-    Some(match call.number {
-        SYS_rename => Place { directory: AT_FDCWD, argument: 1 },
-        SYS_renameat | SYS_renameat2 => Place { directory: call.int(2), argument: 3 },
-        SYS_link => Place { directory: AT_FDCWD, argument: 0 },
-        SYS_linkat => Place { directory: call.int(0), argument: 1 },
-        _ => return None,
-    })
-}
-
 /// Whether the path leads through another process, which may have another number by the time that it is used.
 fn is_through_process(path: &[u8]) -> bool {
     let parts: Vec<&[u8]> = path.split(|&byte| byte == b'/').take(5).collect();
     matches!(parts[..], [b"", b"proc", [b'0'..=b'9', ..], b"fd" | b"cwd" | b"root", [_, ..]])
-}
-
-/// Where the answer goes, if the call only asks about a file.
-pub(super) fn filled_by(call: Syscall, place: Place) -> Option<Filled> {
-    let next = place.argument + 1;
-    match call.number {
-        SYS_stat | SYS_lstat | SYS_newfstatat => Some(Filled::Whole(next, size_of::<stat>())),
-        SYS_statx => Some(Filled::Whole(4, size_of::<statx>())),
-        SYS_statfs => Some(Filled::Whole(next, size_of::<statfs>())),
-        SYS_access | SYS_faccessat | SYS_faccessat2 => Some(Filled::Whole(0, 0)),
-        SYS_readlink | SYS_readlinkat | SYS_listxattr | SYS_llistxattr => Some(Filled::Counted(next)),
-        SYS_getxattr | SYS_lgetxattr => Some(Filled::Counted(2)),
-        _ => None,
-    }
 }
 
 fn is_change(call: Syscall, place: Place) -> bool {
@@ -152,7 +120,7 @@ fn arguments(call: Syscall, place: Place) -> Vec<u8> {
     let ints =
         |range: std::ops::Range<usize>| Vec::from_iter(range.flat_map(|at| call.int(at).to_le_bytes()));
     all.push(0);
-    all.extend(second_place(call).iter().flat_map(|second| call.path(second.argument)));
+    all.extend(call.second_place().iter().flat_map(|second| call.path(second.argument)));
     all.extend(match call.number {
         SYS_symlink | SYS_symlinkat => call.path(0).to_vec(),
         SYS_open | SYS_openat => ints(next..next + 1 + usize::from(call.int(next) & O_CREAT != 0)),
@@ -189,9 +157,8 @@ pub(super) fn attribute(call: Syscall) -> Vec<u8> {
 }
 
 pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
-    let (path, flags, filled) =
-        (call.path(place.argument), open::flags_of(call, place), filled_by(call, place));
-    if filled.is_none() && is_through_process(path) {
+    let (path, flags) = (call.path(place.argument), call.open_flags());
+    if !matches!(call.op(), Op::Look { .. }) && is_through_process(path) {
         return refuse("opening a file through another process in /proc", rustix::io::Errno::ACCESS);
     } else if !is_recorded(call, place, is_change(call, place)) {
         if flags.is_some() && ACCELERATORS.iter().any(|prefix| path.starts_with(prefix)) {
@@ -212,9 +179,9 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&show(path));
         }
-        let second = second_place(call);
+        let second = call.second_place();
         let fds = [Some(place), second].map(|place| origin(&call, place?).0);
-        for place in [Some(place), second].into_iter().flatten() {
+        for place in call.places() {
             if let (Some(fd), rest) = origin(&call, place)
                 && rest.split(|&byte| byte == b'/').any(|part| part == b"..")
             {
@@ -226,19 +193,13 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         // Replay asks by the program's names, whichever the files have here.
         let mut aliases = Vec::new();
         let call = super::inventory::with_aliases(call, &mut aliases);
-        let attempt = || match (call.number, filled, flags, second) {
-            (_, Some(filled), ..) => session.ask(call, asked, filled),
-            (_, _, Some(flags), _) => session.open(call, place, flags, asked),
-            (SYS_chdir, ..) => session.change_directory(Some(call), asked),
-            (SYS_rename | SYS_renameat | SYS_renameat2, _, _, Some(to)) => {
-                session.rename(call, [place, to], asked)
-            }
-            (SYS_unlink | SYS_unlinkat | SYS_rmdir, ..) => session.remove_name(call, place, asked),
-            (
-                SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_link
-                | SYS_linkat,
-                ..,
-            ) => session.make_name(call, place, second, asked),
+        let attempt = || match call.op() {
+            Op::Look { filled, .. } => session.ask(call, asked, filled),
+            Op::Open { flags, .. } => session.open(call, flags, asked),
+            Op::Enter(_) => session.change_directory(Some(call), asked),
+            Op::Move { from, to, flags } => session.rename(call, [from, to], flags, asked),
+            Op::Remove { .. } => session.remove_name(call, place, asked),
+            Op::Make(..) | Op::Link { .. } => session.make_name(call, place, second, asked),
             _ if session.is_scratch(descriptor_named(call, place)) => call.execute(),
             _ => session.edit(call, Some(place), asked),
         };

@@ -2,7 +2,6 @@
 //! or removes a name is made through a descriptor of that directory. Likewise one that empties a file or cuts it short is made
 //! through a descriptor of that file, so that it can be fenced if it lands late (`late`).
 
-use super::flags_of;
 use super::names::Name;
 use libc::*;
 use regrow_sys::limits::lift_limits;
@@ -25,9 +24,9 @@ pub struct Pinned {
 
 /// The form of the call in which a directory comes before each path, and the arguments whose names it changes.
 fn with_directories(call: Syscall) -> Option<(Syscall, &'static [usize])> {
-    let (place, here, [a, b, c, ..]) = (crate::route::place_of(call)?, AT_FDCWD as usize, call.args);
+    let (place, here, [a, b, c, ..]) = (call.place()?, AT_FDCWD as usize, call.args);
     let form = |number, [a, b, c, d]: [usize; 4]| Syscall { number, args: [a, b, c, d, 0, 0] };
-    let flags = flags_of(call, place);
+    let flags = call.open_flags();
     if flags.is_some_and(|flags| flags & O_CREAT == 0 || call.path(place.argument) == b"/dev/null") {
         return None;
     }

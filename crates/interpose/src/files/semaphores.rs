@@ -172,7 +172,7 @@ fn open_directory() -> Option<OwnedFd> {
 /// Comes before a call by any process of the job. One that has looked a semaphore up, and has yet to open it, shows in no
 /// lease. So it is listed, for as long as the result is kept.
 pub fn list_opening(call: Syscall) -> Option<OwnedFd> {
-    let place = crate::route::place_of(call).filter(|&place| super::flags_of(call, place).is_some())?;
+    let place = call.place().filter(|_| call.open_flags().is_some())?;
     let (path, _lifted) =
         (Some(call.path(place.argument)).filter(|path| path.starts_with(PREFIX))?, lift_limits());
     open_directory().inspect(|directory| _ = set(directory.as_raw_fd(), &lock_of(path, Strength::Shared)))

@@ -23,7 +23,6 @@ pub use present::{asks_the_time_or_after_others, is_steady};
 use super::claims::{Key, key};
 use super::location::{Location, open_path};
 use super::names::unless_absent;
-use super::{Place, flags_of, is_lock_call};
 use crate::Session;
 use crate::fence::{self, Fence};
 use crate::script::{is_a_file, may_change};
@@ -35,7 +34,7 @@ use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::process::{command_name, real_pid};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Syscall, borrow, buffer, end_incarnation};
+use regrow_sys::{Op, Place, Syscall, borrow, buffer, end_incarnation};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -141,10 +140,10 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
         SYS_execve => return Ok(None),
         _ if crate::route::is_unseen(call) => return lasts("made a call whose effects cannot be seen"),
         SYS_flock if is_readers_lock(call) => return Ok(None),
-        _ if is_lock_call(call) => return lasts("used a lock"),
+        _ if matches!(call.op(), Op::Lock { .. }) => return lasts("used a lock"),
         _ => {}
     }
-    if let Some(place) = crate::route::place_of(call) {
+    if let Some(place) = call.place() {
         return judge_path(call, place);
     }
     let Some((fd, _)) = changed_through_descriptor(call) else { return Ok(None) };
@@ -184,7 +183,7 @@ fn is_channel(file: BorrowedFd) -> bool {
 
 fn judge_path(call: Syscall, place: Place) -> Result<Option<String>> {
     let (directory, path) = (regrow_sys::at(place.directory), call.path(place.argument));
-    let lasts = match flags_of(call, place) {
+    let lasts = match call.open_flags() {
         // Shells try the terminal, and a rank has none.
         _ if is_cache(path) || path == b"/dev/tty" => false,
         None => may_change(call, Some(place)),

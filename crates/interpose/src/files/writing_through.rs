@@ -1,7 +1,6 @@
 //! What children and scripts write is made to last by syncing its whole file system, and FUSE tells its server nothing of that.
 //! So on FUSE they open files with `O_SYNC`. So they do on NFS, where that keeps an append from being widened to its page.
 
-use super::flags_of;
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::Board;
@@ -25,7 +24,7 @@ pub(super) fn system_for(
 
 /// Comes before each call, and tells the rank which file system it has to sync.
 pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
-    let status = match crate::route::place_of(call) {
+    let status = match call.place() {
         Some(place) if crate::script::may_change(call, Some(place)) => {
             let (directory, path) = (at(place.directory), call.path(place.argument));
             let holder = if path.contains(&b'/') { parent(path) } else { b"." };
@@ -74,8 +73,8 @@ fn unescape(path: &[u8]) -> Vec<u8> {
 
 /// Makes the call, if it opens such a file for writing.
 pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    let place = crate::route::place_of(call)?;
-    let flags = flags_of(call, place).filter(|flags| flags & O_ACCMODE != O_RDONLY)? | O_SYNC;
+    let place = call.place()?;
+    let flags = call.open_flags().filter(|flags| flags & O_ACCMODE != O_RDONLY)? | O_SYNC;
     let directory = at(place.directory);
     let path = call.path(place.argument);
     let system =

@@ -6,8 +6,7 @@
 
 use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
-use crate::files::flags_of;
-use crate::route::{self, place_of};
+use crate::route;
 use crate::undoing::others::is_child;
 use libc::*;
 use regrow_shm::{Board, FirstIds, fd};
@@ -67,7 +66,7 @@ fn translate(call: Syscall) -> Option<Returned> {
         IS_TRANSLATED.set(false);
         Some(result)
     };
-    let Some(place) = place_of(call) else {
+    let Some(place) = call.place() else {
         return Some(with_real_id(call)).filter(|real| real.args != call.args).and_then(make);
     };
     // The path of a directory that is open has real ids.
@@ -82,7 +81,7 @@ fn translate(call: Syscall) -> Option<Returned> {
 }
 
 fn absolute_path(call: Syscall) -> Option<Vec<u8>> {
-    let place = place_of(call)?;
+    let place = call.place()?;
     Some(match call.path(place.argument) {
         path if place.directory == AT_FDCWD || path.starts_with(b"/") || path.is_empty() => path.to_vec(),
         path => [&path_of(place.directory)[..], b"/", path].concat(),
@@ -103,7 +102,7 @@ fn show(call: Syscall) -> Option<Returned> {
             })
         }
         _ => {
-            let path = flags_of(call, place_of(call)?).and_then(|_| absolute_path(call))?;
+            let path = call.open_flags().and_then(|_| absolute_path(call))?;
             matches!(id_in(&path, b"/proc/")?.1, b"/stat" | b"/status")
                 .then(|| open_as(call, &path, &show_contents))?
         }

@@ -1,6 +1,6 @@
 //! `/proc/self/exe` has the program's own bytes, though the kept copy that runs names another loader.
 
-use crate::{code, files, route};
+use crate::{code, route};
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_NOFOLLOW, O_PATH};
 use regrow_code::Alteration;
 use regrow_sys::limits::lift_limits;
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 static HAS_OPENED: AtomicBool = AtomicBool::new(false);
 
 fn is_named(call: Syscall) -> bool {
-    route::place_of(call).is_some_and(|place| code::is_kept_executable(call.path(place.argument)))
+    call.place().is_some_and(|place| code::is_kept_executable(call.path(place.argument)))
 }
 
 fn open_kept() -> rustix::io::Result<(OwnedFd, Alteration)> {
@@ -29,7 +29,7 @@ fn open_kept() -> rustix::io::Result<(OwnedFd, Alteration)> {
 
 #[inline(never)]
 pub fn open(call: Syscall) -> Option<Returned> {
-    let flags = files::flags_of(call, route::place_of(call)?)?;
+    let flags = call.open_flags()?;
     (flags & (O_ACCMODE | O_PATH | O_DIRECTORY | O_NOFOLLOW) == 0 && is_named(call)).then_some(())?;
     HAS_OPENED.store(true, Relaxed);
     let _lifted = lift_limits();

@@ -1,7 +1,7 @@
 //! The rank, its script and its commands see the name and the size of the rank's first computer.
 
+use crate::Session;
 use crate::session::Question;
-use crate::{Session, files, route};
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_PATH, O_RDONLY};
 use regrow_shm::{Board, HOME_FILES, Home};
 use regrow_snapshot::affinity::{Cpus, present};
@@ -53,7 +53,7 @@ pub fn show_name(call: Syscall, result: Returned) -> Returned {
 
 /// Opens one of [`HOME_FILES`].
 pub fn open(call: Syscall) -> Option<Returned> {
-    let place = route::place_of(call)?;
+    let place = call.place()?;
     let index = HOME_FILES.iter().position(|path| path.as_bytes() == call.path(place.argument))?;
     open_as(call, call.path(place.argument), &|_| get()?.0.files[index].clone())
 }
@@ -61,9 +61,7 @@ pub fn open(call: Syscall) -> Option<Returned> {
 /// Makes a call that opens the small file at `path` for reading. `show` may put other contents in place of its own.
 #[inline(never)]
 pub fn open_as(call: Syscall, path: &[u8], show: &impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Returned> {
-    let place = route::place_of(call)?;
-    let flags =
-        files::flags_of(call, place).filter(|it| it & (O_ACCMODE | O_PATH | O_DIRECTORY) == O_RDONLY)?;
+    let flags = call.open_flags().filter(|it| it & (O_ACCMODE | O_PATH | O_DIRECTORY) == O_RDONLY)?;
     let real = procfs::read_at(path);
     let Some(shown) = show(&real).filter(|shown| *shown != real) else { return Some(call.execute()) };
     let _lifted = lift_limits();

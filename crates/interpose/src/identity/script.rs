@@ -36,7 +36,7 @@ fn translate_own(call: Syscall) -> Option<Returned> {
 
 /// The process, or the negated group, that the call or its path is about.
 pub fn id_of(call: Syscall) -> Option<i32> {
-    match route::place_of(call) {
+    match call.place() {
         Some(place) => id_in(call.path(place.argument), b"/proc/").map(|it| it.0),
         None => arguments_with_ids(call).next().map(|at| call.int(at)),
     }
@@ -44,7 +44,7 @@ pub fn id_of(call: Syscall) -> Option<i32> {
 
 /// Makes the call with `real` in place of `first`, if it has that.
 pub fn make_with_id(call: Syscall, first: i32, real: i32) -> Option<Returned> {
-    let Some(place) = route::place_of(call) else {
+    let Some(place) = call.place() else {
         let at = arguments_with_ids(call).find(|&at| call.int(at) == first)?;
         return Some(route::make(call.with(at, real as usize)));
     };

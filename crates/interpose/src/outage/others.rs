@@ -7,9 +7,8 @@
 
 use super::{is_outage, outage_of, waited_in_vain};
 use crate::changes::{self, ByPath};
+use crate::files::descriptor_named;
 use crate::files::nfs;
-use crate::files::{Place, descriptor_named, is_lock_call, second_place};
-use crate::route::place_of;
 use crate::undoing::others;
 use crate::{script, threads};
 use libc::*;
@@ -17,7 +16,7 @@ use regrow_shm::{Board, fd};
 use regrow_sys::paths::{show, start_of_last};
 use regrow_sys::process::is_command;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, at, borrow, failure, halt_by};
+use regrow_sys::{Op, Place, Returned, Syscall, Target, at, borrow, failure, halt_by};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
@@ -31,12 +30,6 @@ enum Remedy {
     Halt,
     /// It has closed a file that had nothing to store.
     Ignore,
-}
-
-#[derive(Clone, Copy)]
-enum Target {
-    Name(Place),
-    Open(RawFd),
 }
 
 /// A call by a script or a child that may reach a file server.
@@ -101,7 +94,7 @@ fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
         SYS_close | SYS_fsync | SYS_fdatasync => (first, Remedy::Halt),
         SYS_ioctl if matches!(changes::request(call), FICLONE | FICLONERANGE) => (first, Remedy::ChangeAgain),
         SYS_fcntl if call.int(1) == F_SETFL => (first, Remedy::LookAgain),
-        _ if is_lock_call(call) => (first, Remedy::LookAgain),
+        _ if matches!(call.op(), Op::Lock { .. }) => (first, Remedy::LookAgain),
         _ => (changes::through_descriptor(call)?, Remedy::Halt),
     };
     is_file(fd).then_some((fd, remedy))
@@ -131,7 +124,7 @@ fn second_target(call: Syscall) -> Option<Target> {
     let source = match call.number {
         SYS_sendfile => call.int(1),
         SYS_copy_file_range | SYS_splice => call.int(0),
-        _ => return second_place(call).map(Target::Name),
+        _ => return call.second_place().map(Target::Name),
     };
     is_file(source).then_some(Target::Open(source))
 }
@@ -155,10 +148,8 @@ impl FileCall {
     fn of(call: Syscall) -> Option<FileCall> {
         let is_script = script::is_watched() && !threads::is_rank();
         (is_script || others::is_child()).then_some(())?;
-        let program = |directory, argument| (Target::Name(Place { directory, argument }), Remedy::LookAgain);
-        let (target, remedy) = match (call.number, place_of(call)) {
-            (SYS_execve, _) => program(AT_FDCWD, 0),
-            (SYS_execveat, _) => program(call.int(0), 1),
+        let (target, remedy) = match (call.op(), call.place()) {
+            (Op::Exec(place), _) => (Target::Name(place), Remedy::LookAgain),
             (_, Some(place)) => (Target::Name(place), classify_name(call, place)),
             _ => classify_open(call).map(|(fd, remedy)| (Target::Open(fd), remedy))?,
         };
@@ -207,7 +198,7 @@ impl FileCall {
             // The checks that come before the call could not see the file either.
             Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
                 let answer =
-                    if self.is_script { script::route(call, place_of(call)) } else { others::route(call) };
+                    if self.is_script { script::route(call, call.place()) } else { others::route(call) };
                 let answer = answer.or_else(|| crate::code::before_kernel(call));
                 result = answer.unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)

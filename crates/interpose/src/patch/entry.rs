@@ -4,6 +4,7 @@
 use crate::gate::small_stacks;
 use crate::route::{self, Routed, WATCHED};
 use regrow_sys::Syscall;
+use regrow_sys::table::NUMBERS;
 use std::arch::naked_asm;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
@@ -147,7 +148,7 @@ pub unsafe extern "C" fn entry() {
         ".cfi_endproc",
         hooked = const regrow_code::loader::HOOKED,
         beside = const BESIDE,
-        count = const route::NUMBERS,
+        count = const NUMBERS,
         watched = sym WATCHED,
         futex = const libc::SYS_futex,
         frames = const FRAME_ROOM,
@@ -196,8 +197,8 @@ extern "C" fn divert(call: &mut Syscall) -> u8 {
     if let Some(outcome) = small_stacks::elsewhere(|| deal_with(call)) {
         return outcome;
     }
-    let goes_deep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep)
-        || route::place_of(*call).is_some();
+    let goes_deep =
+        matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep) || call.place().is_some();
     let outcome = deal_with(call);
     let here = &raw const *call as usize - VECTOR_ROOM;
     if crate::threads::has_entered_from(here - SESSION_ROOM..here) || goes_deep {

@@ -1,12 +1,11 @@
 //! Tells whether a call may make a [change](crate::changes) that another process can notice.
 
 use crate::changes::{self, ByPath};
-use crate::files::Place;
 use crate::outage::others::look_before;
 use crate::unwatched::cannot_be_watched;
 use libc::*;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Op, Place, Syscall, borrow};
 use rustix::fs::{FileType, Stat};
 use std::os::fd::RawFd;
 
@@ -23,7 +22,7 @@ pub fn may_change(call: Syscall, place: Option<Place>) -> bool {
         (SYS_openat2 | SYS_execveat, _) => true,
         (SYS_execve, _) => cannot_be_watched(call),
         // Others may act on seeing a lock.
-        _ => crate::files::is_lock_call(call) || crate::files::sockets::bound_path(call).is_some(),
+        _ => matches!(call.op(), Op::Lock { .. }) || crate::files::sockets::bound_path(call).is_some(),
     }
 }
 

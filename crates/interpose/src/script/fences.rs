@@ -7,14 +7,14 @@
 use super::{board, halt};
 use crate::Session;
 use crate::fence::{self, Fence};
-use crate::files::{Place, flags_of, trail};
+use crate::files::trail;
 use crate::outage::patiently;
 use crate::session::Question;
 use libc::*;
-use regrow_sys::Syscall;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{command_name, sleep};
 use regrow_sys::procfs::path_of;
+use regrow_sys::{Place, Syscall};
 use std::time::Duration;
 
 const NAP: Duration = Duration::from_millis(1);
@@ -87,9 +87,8 @@ fn is_stderr(fd: i32) -> bool {
 /// To open a log, make a directory or take a lock leaves every program as it was.
 fn may_make_code(call: Syscall, place: Option<Place>) -> bool {
     !matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_flock | SYS_fcntl | SYS_execve | SYS_execveat)
-        && place.is_none_or(|place| {
-            flags_of(call, place).is_none() && super::is_a_file(call.path(place.argument))
-        })
+        && place
+            .is_none_or(|place| call.open_flags().is_none() && super::is_a_file(call.path(place.argument)))
         && super::may_change(call, place)
 }
 

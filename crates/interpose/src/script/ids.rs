@@ -6,13 +6,13 @@
 //! script, and a rank that has moved would ask the wrong computer, so those leave a doubt.
 
 use crate::Session;
-use crate::files::{Log, Place, this_host};
+use crate::files::{Log, this_host};
 use crate::outage::patiently;
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Returned, Syscall, failure, halt_by};
+use regrow_sys::{Place, Returned, Syscall, failure, halt_by};
 use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 

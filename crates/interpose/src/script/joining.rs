@@ -1,11 +1,10 @@
 //! A program behind a script may have threads that use files when recording begins, in `MPI_Init`. Each of their calls must
 //! be over before the rank lists its descriptors, or else be recorded.
 
-use crate::route::{place_of, takes_descriptor};
 use crate::threads;
 use regrow_shm::clock;
 use regrow_sys::process::{real_pid, sleep};
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Op, Syscall, borrow};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
@@ -43,8 +42,7 @@ pub fn has_forked() -> bool {
 
 /// Comes before each call.
 pub fn admit(call: Syscall) -> Option<Pass> {
-    let is_start =
-        [libc::SYS_clone, libc::SYS_clone3, libc::SYS_fork, libc::SYS_vfork].contains(&call.number);
+    let is_start = call.op() == Op::Start;
     if is_start && super::is_watched() && !crate::children::starts_thread(call) {
         HAS_FORKED.store(true, SeqCst);
     }
@@ -53,7 +51,7 @@ pub fn admit(call: Syscall) -> Option<Pass> {
     } else if crate::children::starts_thread(call) {
         HAS_THREADS.store(true, SeqCst);
     }
-    let uses_file = || place_of(call).is_some() || takes_descriptor(call) && !may_wait(call);
+    let uses_file = || call.place().is_some() || call.op().takes_descriptor() && !may_wait(call);
     if !HAS_THREADS.load(SeqCst) || MAY_PASS.get() || !uses_file() {
         return None;
     }

@@ -72,7 +72,7 @@ fn translate(call: Syscall) -> Option<Returned> {
     };
     let rank = board.rank_process().or(board.first_process())?;
     let is_rank = member.life == Life::Running(rank);
-    let has_path = crate::route::place_of(call).is_some();
+    let has_path = call.place().is_some();
     let real = match member.life {
         // The rank and its commands have rules of their own for these.
         _ if !is_script && (is_rank || member.life == Life::Absent) => return None,

@@ -38,12 +38,11 @@ pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, w
 pub use family::beside;
 
 use crate::Outside;
-use crate::files::Place;
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
+use regrow_sys::{Place, Returned, Syscall, borrow, failure, halt_by};
 use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

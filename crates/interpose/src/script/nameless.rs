@@ -7,11 +7,11 @@
 use super::cannot_be_watched;
 use super::halt;
 use super::sharing::{are_distinct, descriptors};
-use crate::files::{Place, open_descriptors};
+use crate::files::open_descriptors;
 use libc::*;
 use regrow_sys::process::{command_name, real_pid};
 use regrow_sys::procfs::{self, flags_and_offset, path_of};
-use regrow_sys::{Syscall, at, borrow};
+use regrow_sys::{Place, Syscall, at, borrow};
 use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
@@ -82,7 +82,7 @@ fn is_stand_in(fd: RawFd) -> bool {
         && path_of(fd).starts_with(STAND_IN.as_bytes())
 }
 
-fn leads_to_stand_in(call: Syscall, Place { directory, argument }: Place) -> bool {
+fn leads_to_stand_in(call: Syscall, Place { directory, argument, .. }: Place) -> bool {
     let (from, path) = (at(directory), call.path(argument));
     let open = || rustix::fs::openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
     match path {
@@ -107,7 +107,7 @@ pub fn check(call: Syscall, place: Option<Place>) {
             open_descriptors().is_ok_and(|fds| fds.into_iter().any(is_stand_in))
                 && (call.number == SYS_execveat || cannot_be_watched(call))
         }
-        _ => crate::route::takes_descriptor(call) && is_at(0),
+        _ => call.op().takes_descriptor() && is_at(0),
     };
     if is_used {
         halt(&format!(

@@ -5,11 +5,11 @@ use super::image::{self, Taken};
 use super::sharing::{descriptors, outlets};
 use super::{board, companions, family, members};
 use crate::fence::{self, Fence};
-use crate::files::{Place, ProcessLocks};
+use crate::files::ProcessLocks;
 use libc::*;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{real_pid, sleep, thread};
-use regrow_sys::{Returned, Syscall, end_incarnation, procfs};
+use regrow_sys::{Place, Returned, Syscall, end_incarnation, procfs};
 use rustix::process::{Pid, Signal};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -171,7 +171,7 @@ pub fn note_signal(call: Syscall) {
 /// What another thread has only read is in no image either.
 fn reaches_outside(call: Syscall, place: Option<Place>) -> bool {
     place.is_some()
-        || crate::route::takes_descriptor(call) && call.number != SYS_mmap
+        || call.op().takes_descriptor() && call.number != SYS_mmap
         || has_effect(call, place)
         || !matches!(crate::files::trail::judge(call), Ok(None))
 }

@@ -1,9 +1,9 @@
 //! What each system call is about to do to files, in the recorder's terms.
 
 use crate::changes::{self, ByPath, request};
-use crate::files::{Place, parts};
+use crate::files::parts;
 use libc::*;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Place, Syscall, borrow};
 use regrow_undo::{Access, At, Length, Move, UndoRecorder};
 use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
@@ -26,7 +26,7 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
         let path = crate::files::sockets::bound_path(call);
         return path.map_or(Ok(()), |path| recorder.before_making(At(CWD, path)));
     }
-    if let Some(place) = crate::route::place_of(call) {
+    if let Some(place) = call.place() {
         return keep_for_path(recorder, call, place);
     }
     let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };

@@ -168,7 +168,7 @@ fn answer(call: Syscall) -> Option<Returned> {
                 trail::before(form);
                 insist_on(|| crate::files::claim_for_child(form));
             }
-            let result = crate::script::ids::check(&board, call, crate::route::place_of(call))
+            let result = crate::script::ids::check(&board, call, call.place())
                 .or_else(|| prepare(&board, call))
                 .or_else(|| writing_through::open(&board, form))
                 .or_else(|| crate::files::lock_for_child(&board, call))
@@ -209,9 +209,7 @@ fn note_closing(call: Syscall) {
 }
 
 pub fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
-    if clock() + 2 * LEASE_SLACK >= board.lease()
-        && crate::script::may_change(call, crate::route::place_of(call))
-    {
+    if clock() + 2 * LEASE_SLACK >= board.lease() && crate::script::may_change(call, call.place()) {
         await_any_lease(board);
     }
 }
@@ -253,7 +251,7 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     if board.is_dismissed() {
         // No resume brings this process back, and nothing tells its own work from what a rank will ask for again.
         // It is not ended by an error, since the job and its directory may be long gone.
-        if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call, crate::route::place_of(call)) {
+        if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call, call.place()) {
             let what =
                 format!("`{}`, which a rank had left running as it exited, changed files", command_name());
             if with_recorder(&mut None, board, cut, &|recorder| recorder.before_unseen(what.clone())).is_ok()

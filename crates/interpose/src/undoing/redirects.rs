@@ -1,9 +1,8 @@
 //! Makes the paths of a rank, its script and its children lead into the [stand-in for their `TMPDIR`](regrow_undo::redirects).
 
-use crate::files::{Place, second_place};
 use regrow_shm::Board;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, at, halt_by};
+use regrow_sys::{Place, Returned, Syscall, at, halt_by};
 use regrow_undo::redirects::Redirects;
 use std::cell::Cell;
 use std::ffi::CString;
@@ -27,7 +26,7 @@ pub fn is_outdated() -> bool {
 #[inline(never)]
 pub fn follow(call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     // A thread may be cancelled anywhere in a wait, and the way to a thread-local variable cannot be unwound.
-    if crate::route::place_of(call).is_none() && call.number != libc::SYS_execve {
+    if call.place().is_none() && call.number != libc::SYS_execve {
         return call;
     }
     follow_paths(call, paths)
@@ -47,9 +46,12 @@ fn follow_paths(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
 }
 
 fn places(call: Syscall) -> impl Iterator<Item = Place> {
-    let program =
-        (call.number == libc::SYS_execve).then_some(Place { directory: libc::AT_FDCWD, argument: 0 });
-    [crate::route::place_of(call), second_place(call), program].into_iter().flatten()
+    let program = (call.number == libc::SYS_execve).then_some(Place {
+        directory: libc::AT_FDCWD,
+        argument: 0,
+        follows: true,
+    });
+    [call.place(), call.second_place(), program].into_iter().flatten()
 }
 
 fn redirects() -> Option<(Board<BorrowedFd<'static>>, &'static Redirects)> {

@@ -2,11 +2,10 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::{Place, flags_of};
 use libc::*;
-use regrow_sys::Syscall;
 use regrow_sys::paths::{MOST_LINKS, parent};
 use regrow_sys::procfs::path_of;
+use regrow_sys::{Place, Syscall};
 
 /// The kernel's own files are no part of the job's, and many differ with who asks.
 pub fn is_kernels(path: &[u8]) -> bool {
@@ -19,7 +18,7 @@ pub fn is_kernels(path: &[u8]) -> bool {
 fn follows(call: Syscall, place: Place) -> bool {
     let lacks = |argument, flag| call.int(argument) & flag == 0;
     match call.number {
-        _ if let Some(flags) = flags_of(call, place) => flags & (O_NOFOLLOW | O_EXCL) == 0,
+        _ if let Some(flags) = call.open_flags() => flags & (O_NOFOLLOW | O_EXCL) == 0,
         SYS_stat | SYS_statfs | SYS_access | SYS_faccessat | SYS_chdir | SYS_truncate | SYS_chmod
         | SYS_fchmodat | SYS_chown | SYS_getxattr | SYS_setxattr | SYS_listxattr => true,
         SYS_statx => lacks(2, AT_SYMLINK_NOFOLLOW),

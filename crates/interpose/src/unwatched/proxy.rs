@@ -7,13 +7,14 @@
 
 use super::paths::{in_kernel, is_kernels};
 use super::tracee::{Descriptor, PAGE, Tracee};
-use crate::files::{flags_of, trail};
-use crate::route::{self, make, place_of};
+use crate::files::trail;
+use crate::route::{self, make};
 use crate::undoing::redirects::require_same_file;
 use Argument::*;
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload};
 use regrow_shm::{Board, fd};
+use regrow_sys::table::NUMBERS;
 use regrow_sys::{Returned, Syscall, at, borrow, failure, procfs};
 use std::os::fd::BorrowedFd;
 
@@ -250,14 +251,14 @@ pub fn judge(
         // The tracer may be unable to enter its directory.
         SYS_getcwd => answer().or(Some(Verdict::Pass)),
         SYS_getdents64 if procfs::link(tracee.0 as u32, &format!("fd/{}", call.int(0))) == b"/proc" => None,
-        _ if route::takes_descriptor(call) => {
+        _ if call.op().takes_descriptor() => {
             if has_file(0) {
                 answer()
             } else {
                 Some(Verdict::Pass)
             }
         }
-        _ if place_of(call).is_some() => judge_path(board, tracee, call, is_traced),
+        _ if call.place().is_some() => judge_path(board, tracee, call, is_traced),
         SYS_execve => judge_exec(board, tracee, call),
         SYS_clone => pass_if(call.args[0] & (OF_NAMESPACES | CLONE_UNTRACED as usize) == 0),
         SYS_clone3 => {
@@ -301,7 +302,7 @@ pub fn judge(
         | SYS_seccomp
         | SYS_landlock_restrict_self => None,
         SYS_ptrace | SYS_execveat | SYS_getdents => None,
-        number => pass_if((0..route::NUMBERS as i64).contains(&number) && !route::is_unseen(call)),
+        number => pass_if((0..NUMBERS as i64).contains(&number) && !route::is_unseen(call)),
     }
 }
 
@@ -322,9 +323,9 @@ fn judge_path(
     is_traced: &dyn Fn(i32) -> bool,
 ) -> Option<Verdict> {
     let mirror = Mirror::of(tracee, call)?;
-    let place = place_of(mirror.call)?;
-    let (path, flags) = (mirror.call.path(place.argument), flags_of(mirror.call, place));
-    let mut places = [place].into_iter().chain(crate::files::second_place(mirror.call));
+    let place = mirror.call.place()?;
+    let (path, flags) = (mirror.call.path(place.argument), mirror.call.open_flags());
+    let mut places = [place].into_iter().chain(mirror.call.second_place());
     if let Some(whole) = places.find_map(|place| in_kernel(mirror.call, place)) {
         let string = [&whole[..], b"\0"].concat();
         let named =

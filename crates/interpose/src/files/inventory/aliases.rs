@@ -1,7 +1,7 @@
 //! Gives each call the [aliases](regrow_undo::own_disks::plain_name) of the files that it names.
 
 use super::{counts, named, viewer, with_lists};
-use crate::files::{is_in_system, second_place};
+use crate::files::is_in_system;
 use regrow_shm::Board;
 use regrow_sys::process::is_command;
 use regrow_sys::{Syscall, at};
@@ -11,10 +11,10 @@ use std::ffi::CString;
 /// The call to make in the place of this one. `paths` keeps what that points to.
 #[inline(never)]
 pub fn with_aliases(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
-    let Some(first) = crate::route::place_of(call) else { return call };
+    let Some(first) = call.place() else { return call };
     let board = Board::lent().or_else(Board::inherited);
     let Some(board) = board.filter(|it| it.ranks_here() != 0 && it.lists_own_disks()) else { return call };
-    for place in [first].into_iter().chain(second_place(call)) {
+    for place in [first].into_iter().chain(call.second_place()) {
         let given = call.path(place.argument);
         // `rm -r` means the names that it has found.
         if matches!(call.number, libc::SYS_mkdir | libc::SYS_mkdirat)

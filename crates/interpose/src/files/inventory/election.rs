@@ -30,9 +30,7 @@ impl Election {
         (is_mkdir && board.lists_own_disks() && board.ranks_here() != 0 && may_elect_by_mkdir())
             .then_some(())?;
         let viewer = viewer(board);
-        let (path, Change::Directory { mode, .. }) =
-            changes(call, crate::route::place_of(call)?, &viewer).pop()?
-        else {
+        let (path, Change::Directory { mode, .. }) = changes(call, call.place()?, &viewer).pop()? else {
             return None;
         };
         viewer.is_private(&path).then_some(Election { call, path, mode })

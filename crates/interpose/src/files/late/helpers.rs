@@ -38,7 +38,7 @@ fn own_name(board: &Board<BorrowedFd>) -> Vec<u8> {
 
 /// The path that the call changes, whether that is on an own disk, and the file if it has that open.
 fn subject(call: Syscall) -> Option<(Vec<u8>, bool, Option<FileId>)> {
-    let Some(place) = crate::route::place_of(call) else {
+    let Some(place) = call.place() else {
         let (fd, _) = changed_through_descriptor(call).filter(|it| it.0 >= 0)?;
         let at = is_stored(borrow(fd)).then(|| Location::of(borrow(fd)).ok())??;
         return Some((at.path, at.host.is_some(), Some(at.id)));
@@ -48,8 +48,7 @@ fn subject(call: Syscall) -> Option<(Vec<u8>, bool, Option<FileId>)> {
     let is_file = || open_path(at(place.directory), path).is_ok_and(|it| !is_special(it.as_fd()));
     let changes =
         |flags| if name.file.is_some() { flags & O_TRUNC != 0 && is_file() } else { flags & O_CREAT != 0 };
-    let is_change =
-        !name.directory.path.is_empty() && crate::files::flags_of(call, place).is_none_or(changes);
+    let is_change = !name.directory.path.is_empty() && call.open_flags().is_none_or(changes);
     is_change.then(|| (name.path(), name.directory.host.is_some(), None))
 }
 

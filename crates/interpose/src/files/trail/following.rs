@@ -8,7 +8,7 @@ use super::{descent, present};
 use crate::children::starts_thread;
 use crate::files::location::{Location, refresh};
 use crate::files::{bytes_written_by, reopen};
-use crate::route::{make, place_of, takes_descriptor};
+use crate::route::make;
 use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::others::{await_lease, is_child, own_family};
 use libc::*;
@@ -17,7 +17,7 @@ use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, at, borrow};
+use regrow_sys::{Op, Returned, Syscall, at, borrow};
 use rustix::fs::{AtFlags, CWD, OFlags};
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -60,11 +60,11 @@ pub fn is_repeating() -> bool {
 /// Comes first for each call. The result is the call's, if it has been dealt with.
 #[inline(never)]
 pub fn follow(call: Syscall) -> Option<Returned> {
-    let is_start = matches!(call.number, SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork);
+    let is_start = call.op() == Op::Start;
     if is_start && is_child() && !starts_thread(call) {
         descent::note_child();
     }
-    let uses_file = || place_of(call).is_some() || takes_descriptor(call) || call.number == SYS_execve;
+    let uses_file = || call.place().is_some() || call.op().takes_descriptor() || call.number == SYS_execve;
     (is_child() && (uses_file() || present::asks_the_time_or_after_others(call, |_| false))).then_some(())?;
     in_trail(|tape, family| {
         if call.number == SYS_execve {
@@ -265,7 +265,7 @@ fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
 /// Comes last before each change. A program such as `gzip` removes what it has read, and a second run has to open that again.
 pub fn keep_before_removal(board: &Board<BorrowedFd>, call: Syscall) {
     let Some(place) =
-        place_of(call).filter(|_| matches!(call.number, SYS_unlink | SYS_unlinkat) && is_covered())
+        call.place().filter(|_| matches!(call.number, SYS_unlink | SYS_unlinkat) && is_covered())
     else {
         return;
     };

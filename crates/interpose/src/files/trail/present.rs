@@ -6,7 +6,6 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::step::is_followed_file;
-use crate::route::{place_of, takes_descriptor};
 use libc::*;
 use regrow_sys::Syscall;
 use regrow_sys::paths::components;
@@ -58,7 +57,7 @@ pub fn asks_the_time_or_after_others(call: Syscall, is_own: impl Fn(i32) -> bool
 pub fn is_seen_by(call: Syscall) -> bool {
     let is_steady = |path: &[u8]| is_steady(path, real_pid(), is_followed_file);
     let is_own = |id| rustix::fs::stat(format!("/proc/self/task/{id}")).is_ok();
-    match (place_of(call), call.number) {
+    match (call.place(), call.number) {
         (Some(place), _) => match call.path(place.argument) {
             path if path.starts_with(b"/") => !is_steady(path),
             path => !is_steady(&[&path_of(place.directory)[..], b"/", path].concat()),
@@ -66,7 +65,7 @@ pub fn is_seen_by(call: Syscall) -> bool {
         (_, SYS_ioctl) => call.args[1] as u32 as Ioctl == FIONREAD && is_followed_file(call.int(0)),
         (_, SYS_getdents64) if path_of(call.int(0)) == b"/proc" => true,
         (_, SYS_close | SYS_close_range | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_mmap) => false,
-        _ if takes_descriptor(call) => call.int(0) >= 0 && !is_steady(&path_of(call.int(0))),
+        _ if call.op().takes_descriptor() => call.int(0) >= 0 && !is_steady(&path_of(call.int(0))),
         _ => asks_the_time_or_after_others(call, is_own),
     }
 }

@@ -2,17 +2,15 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::ask::Filled;
 use crate::files::claims::{Key, key};
 use crate::files::location::Location;
-use crate::files::paths::{filled_by, origin};
-use crate::files::{Place, flags_of, is_in_system, parts, second_place};
-use crate::route::place_of;
+use crate::files::paths::origin;
+use crate::files::{is_in_system, parts};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_sys::paths::{components, is_within, start_of_last};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, at, borrow, buffer};
+use regrow_sys::{Filled, Op, Place, Returned, Syscall, Transfer, at, borrow, buffer};
 use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, status_with_true_times, system_of};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -137,7 +135,7 @@ fn version(directory: RawFd, path: &[u8]) -> Key {
 fn used(call: &Syscall) -> Option<(RawFd, &[u8])> {
     let open = |fd| is_followed_file(fd).then_some((fd, &[][..]));
     match call.number {
-        SYS_execve => leads_to_followed(*call, Place { directory: AT_FDCWD, argument: 0 })
+        SYS_execve => leads_to_followed(*call, Place { directory: AT_FDCWD, argument: 0, follows: true })
             .then(|| (AT_FDCWD, call.path(0))),
         SYS_mmap if call.int(3) & (MAP_ANONYMOUS | MAP_DENYWRITE) == 0 => open(call.int(4)),
         _ => open(source(*call)?.0),
@@ -145,10 +143,11 @@ fn used(call: &Syscall) -> Option<(RawFd, &[u8])> {
 }
 
 fn is_look(call: Syscall) -> bool {
-    match (place_of(call), call.number) {
+    match (call.place(), call.number) {
         (Some(place), _) => {
-            let is_look = flags_of(call, place)
-                .map_or(filled_by(call, place).is_some(), |it| it & (O_CREAT | O_TRUNC) == 0);
+            let is_look = call
+                .open_flags()
+                .map_or(matches!(call.op(), Op::Look { .. }), |it| it & (O_CREAT | O_TRUNC) == 0);
             (is_look || call.number == SYS_chdir) && leads_to_followed(call, place)
         }
         (_, SYS_getcwd) => true,
@@ -202,14 +201,14 @@ fn disk(call: Syscall, job: u64) -> Option<u32> {
         _ => Some(crate::files::this_host()),
     };
     let is_regular = |it: &Statx| u32::from(it.stx_mode) & S_IFMT == S_IFREG;
-    let Some(place) = place_of(call).filter(|place| !call.path(place.argument).is_empty()) else {
+    let Some(place) = call.place().filter(|place| !call.path(place.argument).is_empty()) else {
         let fd = changed_through_descriptor(call).map_or(call.int(0), |it| it.0);
         let status = glance(fd, b"")
             .filter(|it| it.stx_nlink > 0 && is_followed_file(fd) && !is_hidden(&path_of(fd)))?;
         return of(borrow(fd), is_regular(&status)).filter(|_| !path_of(fd).ends_with(b" (deleted)"));
     };
     let path = Some(call.path(place.argument)).filter(|it| is_followed(it))?;
-    if flags_of(call, place).is_some() && glance(place.directory, path).is_some_and(|it| !is_regular(&it)) {
+    if call.open_flags().is_some() && glance(place.directory, path).is_some_and(|it| !is_regular(&it)) {
         return None;
     }
     let (above, flags) = ([&path[..start_of_last(path)], b"."].concat(), OFlags::PATH | OFlags::CLOEXEC);
@@ -227,8 +226,7 @@ impl Step {
             details(call)
                 .filter(|_| source(call).is_none_or(|it| is_followed_file(it.0) || is_systems_file(it.0)))
         };
-        let is_opening =
-            place_of(call).and_then(|it| flags_of(call, it)).is_some_and(|it| it & (O_CREAT | O_TRUNC) == 0);
+        let is_opening = call.open_flags().is_some_and(|it| it & (O_CREAT | O_TRUNC) == 0);
         let kind = if is_look(call) {
             words.extend(
                 match call.number {
@@ -262,12 +260,12 @@ impl Step {
             return Some(Step { call, kind: Kind::Use, key: key(&words) });
         };
         let inode = |fd| glance(fd, b"").map_or(0, |it| it.stx_ino);
-        for place in [place_of(call), second_place(call)].into_iter().flatten() {
+        for place in call.places() {
             let path = call.path(place.argument);
             let from = origin(&call, place).0.map_or(0, inode);
-            words.extend([from, xxh3_64(path), flags_of(call, place).unwrap_or(0) as u64]);
+            words.extend([from, xxh3_64(path), call.open_flags().unwrap_or(0) as u64]);
         }
-        if place_of(call).is_none() {
+        if call.place().is_none() {
             let first = if call.number == SYS_getcwd { AT_FDCWD } else { call.int(0) };
             let target = changed_through_descriptor(call).map_or(first, |it| it.0);
             words.extend([Some(target), source(call).map(|it| it.0)].into_iter().flatten().map(inode));
@@ -289,7 +287,7 @@ impl Step {
     }
 
     pub fn opening(&self) -> Option<(Place, i32)> {
-        place_of(self.call).and_then(|place| Some((place, flags_of(self.call, place)?)))
+        self.call.place().zip(self.call.open_flags())
     }
 
     /// The descriptors whose offsets the call may move.
@@ -306,14 +304,12 @@ impl Step {
     /// The memory that the call fills if it gives `result`.
     fn filled<'call>(&self, result: Returned) -> &'call mut [u8] {
         let call = self.call;
-        let filled = match call.number {
-            SYS_read | SYS_pread64 | SYS_getdents64 | SYS_flistxattr => Some(Filled::Counted(1)),
-            SYS_fgetxattr => Some(Filled::Counted(2)),
-            SYS_fstat => Some(Filled::Whole(1, size_of::<stat>())),
-            SYS_fstatfs => Some(Filled::Whole(1, size_of::<statfs>())),
-            SYS_getcwd => Some(Filled::Counted(0)),
-            SYS_clock_gettime => Some(Filled::Whole(1, size_of::<timespec>())),
-            _ => place_of(call).and_then(|place| filled_by(call, place)),
+        let filled = match call.op() {
+            Op::Read(Transfer { is_vector: false, .. }) | Op::List(_) => Some(Filled::Counted(1)),
+            Op::Look { filled, .. } => Some(filled),
+            Op::WorkingDirectory => Some(Filled::Counted(0)),
+            Op::Clock => Some(Filled::Whole(1, size_of::<timespec>())),
+            _ => None,
         };
         let (argument, len) = match filled.filter(|_| result >= 0) {
             Some(Filled::Whole(argument, len)) => (argument, len),
@@ -386,7 +382,7 @@ impl Step {
     fn renumber_device(&self) -> Option<()> {
         let (call, (argument, _)) = (self.call, self.call.status()?);
         let (directory, path) =
-            place_of(call).map_or((call.int(0), &[][..]), |it| (it.directory, call.path(it.argument)));
+            call.place().map_or((call.int(0), &[][..]), |it| (it.directory, call.path(it.argument)));
         let mut upwards =
             std::iter::successors(Some(path), |it| (!it.is_empty()).then(|| &it[..start_of_last(it)]));
         let now = upwards.find_map(|path| glance(directory, path))?;

@@ -12,7 +12,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::fence::{self, Fence};
-use crate::files::{Place, bytes_written_by, flags_of, trail};
+use crate::files::{bytes_written_by, trail};
 use crate::outage::patiently;
 use crate::script::{await_lease_of_script, board, halt, may_change, named_file};
 use libc::*;
@@ -21,7 +21,7 @@ use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::process::{real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Place, Syscall, borrow};
 use rustix::fs::{Mode, OFlags};
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -37,7 +37,7 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
     if place.is_some() && board().is_capture_late() {
         board().note_late_look();
     }
-    let opened = place.filter(|&place| flags_of(call, place).is_some() && may_change(call, Some(place)));
+    let opened = place.filter(|&place| call.open_flags().is_some() && may_change(call, Some(place)));
     let what = patiently(|_| trail::judge(call)).unwrap_or(Some("used a file".into()));
     let Some(what) = what.or(opened.map(|place| format!("changed {}", show(call.path(place.argument)))))
     else {
