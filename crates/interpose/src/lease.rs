@@ -218,7 +218,7 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     // These change nothing by themselves, and others have more to do with them.
     let is_indirect = matches!(call.number, SYS_execve | SYS_execveat | SYS_mmap | SYS_flock | SYS_fcntl);
     let mut is_slow = false;
-    while !is_indirect && crate::script::may_change(call, call.place()) {
+    while !is_indirect && crate::script::may_change(call) {
         crate::undoing::others::await_lease(board, call);
         crate::files::note_helpers_change(board, call);
         let make = || execute_before(board.lease(), form, &mut None, None, &mut is_slow);

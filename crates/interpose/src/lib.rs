@@ -9,7 +9,6 @@
 //! | `patch` | diverts the C library's system calls, including those that it makes for itself |
 //! | `gate` | has the kernel trap all other system calls |
 //! | `route` | decides which of them concern us, without taking a lock |
-//! | `changes` | says which of them change a file |
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
 //! | `code`, `library_ids` | make the rank and its script run the kept copies of programs and libraries |
@@ -27,7 +26,6 @@
 
 mod background;
 mod canary;
-mod changes;
 mod children;
 mod code;
 mod core_file;

@@ -120,7 +120,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     files::stdin::before_call(call);
     script::companions::before_printing(call);
     if script::is_watched() && threads::is_rank() && !threads::is_inside() {
-        crate::Session::before_early_call(call, call.place());
+        crate::Session::before_early_call(call);
     }
     if (script::is_watched() || undoing::others::is_child()) && !threads::is_rank() {
         call = files::inventory::with_aliases(call, &mut moved_paths);
@@ -135,7 +135,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         _ if let Some(result) = datagrams::route(call) => Some(result),
         _ if let Some(result) = files::sockets::route(call) => Some(result),
         Op::Send if undoing::others::is_child() => undoing::others::route(call),
-        Op::Send if script::is_watched() && !threads::is_rank() => script::route(call, None),
+        Op::Send if script::is_watched() && !threads::is_rank() => script::route(call),
         Op::Memory | Op::Sleep | Op::Send | Op::Termination => None,
         Op::Signal if script::is_watched() && crate::signals::is_wrapped_in_script(call.int(0)) => {
             crate::signals::set_action(call)
@@ -143,8 +143,8 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         Op::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
         Op::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
-        Op::Wait if script::is_watched() => script::route(call, None),
-        _ if script::is_watched() && !threads::is_rank() => script::route(call, call.place()),
+        Op::Wait if script::is_watched() => script::route(call),
+        _ if script::is_watched() && !threads::is_rank() => script::route(call),
         _ if undoing::others::is_child() => undoing::others::route(call),
         Op::Start if threads::is_rank() => match children::start(call, stack) {
             Start::Unrecorded => None,
@@ -211,7 +211,7 @@ fn answer(call: Syscall) -> Option<Returned> {
         Op::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))
-            .or_else(|| script::ids::check_in_rank(call, None).map(|it| identity::show_group(call, it))),
+            .or_else(|| script::ids::check_in_rank(call).map(|it| identity::show_group(call, it))),
         Op::Machine if threads::is_recorded_thread() => ask_machine(call),
         Op::Machine if call.number == SYS_getrandom && turns::has_thread_used_files() => ask_machine(call),
         Op::Machine => None,
@@ -239,7 +239,7 @@ fn answer(call: Syscall) -> Option<Returned> {
                     translated = translated.with(argument, paths.push_mut(real).as_ptr() as usize);
                 }
             }
-            script::ids::check_in_rank(translated, Some(place));
+            script::ids::check_in_rank(translated);
             files::on_path(translated, place).or_else(|| (!paths.is_empty()).then(|| translated.execute()))
         }
     }

@@ -6,7 +6,9 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+mod buffers;
 mod call;
+pub mod changes;
 mod halt;
 pub mod limits;
 pub mod masks;

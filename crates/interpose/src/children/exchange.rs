@@ -74,9 +74,7 @@ fn buffers<'call>(call: Syscall, kind: Kind) -> Vec<&'call mut [u8]> {
     // SAFETY: the kernel would use these buffers.
     let at = |index: usize, len| unsafe { buffer(call.args[index], len) };
     match kind {
-        Kind::Read | Kind::Write if matches!(call.number, SYS_readv | SYS_writev) => {
-            files::parts(call).collect()
-        }
+        Kind::Read | Kind::Write if matches!(call.number, SYS_readv | SYS_writev) => call.parts().collect(),
         Kind::Read | Kind::Write => vec![at(1, call.args[2])],
         Kind::Count => vec![at(2, size_of::<c_int>())],
         Kind::Poll => vec![at(0, call.args[1] as u32 as usize * size_of::<pollfd>())],

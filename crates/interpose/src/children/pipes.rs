@@ -282,7 +282,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
             Some(result)
         }
         SYS_tee if is_copied_to_logs(call.int(1)) => peek_for_logs(call),
-        _ if let Some(errno) = files::flaw_of_buffers(call) => Some(failure(errno)),
+        _ if let Some(errno) = call.flaw_of_buffers() => Some(failure(errno)),
         _ => use_ends(call, exchange::kind(call)?),
     }
 }
@@ -336,7 +336,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
             None
         }
         COPIED if kind == Kind::Write || is_vector_for_logs(call) => {
-            let bytes = files::bytes_written_by(call);
+            let bytes = call.bytes_written();
             turns::enter(Ask::Descriptor(fd), |session| session.write_for_program(fd, &bytes))?;
             Some(bytes.len() as i64)
         }

@@ -21,7 +21,7 @@ use regrow_sys::limits::repeat_signal;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::proc_path;
-use regrow_sys::{Place, Returned, Syscall, at, borrow};
+use regrow_sys::{Edited, Op, Returned, Syscall, Target, at, borrow};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -55,31 +55,26 @@ pub struct Edit {
 
 impl Edit {
     /// `None` if the call names no file, and so will fail. An error may have passed by the time that the call is made.
-    pub fn of(call: Syscall, place: Option<Place>) -> rustix::io::Result<Option<Edit>> {
-        let origin = place.map_or(Some(call.int(0)), |it| {
+    pub fn of(call: Syscall) -> rustix::io::Result<Option<Edit>> {
+        let origin = call.place().map_or(Some(call.int(0)), |it| {
             (!call.path(it.argument).starts_with(b"/")).then_some(it.directory)
         });
-        match Edit::look(call, place) {
+        match Edit::look(call) {
             Err(rustix::io::Errno::STALE) if origin.is_some_and(super::nfs::is_deleted_on_server) => Ok(None),
             looked => super::names::unless_absent(looked),
         }
     }
 
-    fn look(call: Syscall, place: Option<Place>) -> rustix::io::Result<Edit> {
-        let opened = match place.map(|place| (place.directory, call.path(place.argument))) {
+    fn look(call: Syscall) -> rustix::io::Result<Edit> {
+        let opened = match call.place().map(|place| (place, call.path(place.argument))) {
             None => reopen(call.int(0), OFlags::PATH),
-            Some((directory, [])) => reopen(directory, OFlags::PATH),
-            Some((directory, path)) => {
-                let follow = if follows_links(call) { OFlags::empty() } else { OFlags::NOFOLLOW };
-                rustix::fs::openat(
-                    at(directory),
-                    path,
-                    OFlags::PATH | OFlags::CLOEXEC | follow,
-                    Mode::empty(),
-                )
+            Some((place, [])) => reopen(place.directory, OFlags::PATH),
+            Some((place, path)) => {
+                let mut flags = OFlags::PATH | OFlags::CLOEXEC;
+                flags.set(OFlags::NOFOLLOW, !place.follows && call.open_flags().is_none());
+                rustix::fs::openat(at(place.directory), path, flags, Mode::empty())
             }
-        };
-        let opened = opened?;
+        }?;
         let (file, status) = (Location::of(opened.as_fd())?, rustix::fs::fstat(&opened)?);
         let (size, is_regular) = (status.st_size as u64, status.st_mode & S_IFMT == S_IFREG);
         let bytes = |range| Claim { key: file.key(), range, action: Action::Write };
@@ -87,36 +82,29 @@ impl Edit {
             let place = key(&name) / 2;
             Claim { key: key(&(file.id, ATTRIBUTES)), range: place..place + 1, action: Action::Write }
         };
-        let [_, second, start, len, ..] = call.args.map(|argument| argument as u64);
-        let (end, mode) = (start.saturating_add(len), call.int(1) & !FALLOC_FL_KEEP_SIZE);
-        let (claim, witness, is_void) = match call.number {
-            SYS_open | SYS_openat | SYS_creat => (bytes(0..u64::MAX), 0, size == 0),
-            SYS_truncate | SYS_ftruncate => (bytes(second..u64::MAX), 0, is_regular && size == second),
-            SYS_fallocate if mode == 0 => (bytes(end..end.saturating_add(1)), 0, size >= end),
-            SYS_fallocate if mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE) != 0 => {
-                (bytes(start..u64::MAX), size, false)
+        let Op::Edit(_, edited) = call.op() else {
+            // It empties the file as it opens that.
+            return Ok(Edit { claim: bytes(0..u64::MAX), file, witness: 0, is_void: size == 0 });
+        };
+        let (claim, witness, is_void) = match edited {
+            Edited::Length(len) => (bytes(len..u64::MAX), 0, is_regular && size == len),
+            Edited::Space { mode, start, len } => {
+                match (mode & !FALLOC_FL_KEEP_SIZE, start.saturating_add(len)) {
+                    (0, end) => (bytes(end..end.saturating_add(1)), 0, size >= end),
+                    _ if mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE) != 0 => {
+                        (bytes(start..u64::MAX), size, false)
+                    }
+                    (_, end) => (bytes(start..end), 0, false),
+                }
             }
-            SYS_fallocate => (bytes(start..end), 0, false),
-            SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr | SYS_removexattr | SYS_lremovexattr
-            | SYS_fremovexattr => {
+            Edited::Attribute { .. } => {
                 let value = rustix::fs::getxattr(proc_path(opened.as_raw_fd()), call.path(1), &mut [0; 0]);
                 (attribute(call.path(1)), value.is_ok().into(), false)
             }
-            SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => {
-                (Claim::whole(key(&(file.id, TIMES)), Action::Write), 0, false)
-            }
-            _ => (attribute(b"owner and mode"), 0, false),
+            Edited::Times => (Claim::whole(key(&(file.id, TIMES)), Action::Write), 0, false),
+            Edited::Mode(_) | Edited::Owner { .. } => (attribute(b"owner and mode"), 0, false),
         };
         Ok(Edit { file, claim, witness, is_void })
-    }
-}
-
-fn follows_links(call: Syscall) -> bool {
-    match call.number {
-        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => false,
-        SYS_utimensat | SYS_fchmodat2 => call.int(3) & AT_SYMLINK_NOFOLLOW == 0,
-        SYS_fchownat => call.int(4) & AT_SYMLINK_NOFOLLOW == 0,
-        _ => true,
     }
 }
 
@@ -246,7 +234,7 @@ impl Session<'_> {
         self.await_lease_for(call, names.iter().any(is_on_server));
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
         let named = names.first().map(|name| Location { path: name.path(), ..name.directory.clone() });
-        let edited = || Some(Edit::of(call, call.place()).ok()??.file);
+        let edited = || Some(Edit::of(call).ok()??.file);
         self.outside.files.claims.subject = named.or_else(edited).unwrap_or_default();
         let doomed = self.doomed_by(call, names);
         self.claim(Stage::Begun, claims.to_vec(), None);
@@ -265,20 +253,23 @@ impl Session<'_> {
         result
     }
 
-    pub(super) fn look_at(&mut self, call: Syscall, place: Option<Place>) -> Option<Edit> {
-        self.persist("look at a file that it is about to change", |_| Edit::of(call, place))
+    pub(super) fn look_at(&mut self, call: Syscall) -> Option<Edit> {
+        self.persist("look at a file that it is about to change", |_| Edit::of(call))
     }
 
     /// A change to a file's length, its contents or its attributes, other than by writing.
-    pub(super) fn edit(&mut self, call: Syscall, place: Option<Place>, asked: Asked) -> Returned {
+    pub(super) fn edit(&mut self, call: Syscall, asked: Asked) -> Returned {
         let look = |session: &mut Self| {
             session.refuse_if_missed(call);
-            session.look_at(call, place)
+            session.look_at(call)
         };
         let claims_of = |edit: &Option<Edit>| Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
         let Intent { before: (since, edit), in_doubt } = self.announce(asked, look, claims_of);
         let claims = claims_of(&edit);
-        let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
+        let resized = match call.op() {
+            Op::Edit(Target::Open(fd), edited) if !edited.is_attribute() => Some(fd),
+            _ => None,
+        };
         let mut is_replayed = true;
         let withheld =
             self.outside.files.carried.withhold(edit.as_ref().map(|it| &it.file.path[..]).as_slice());
@@ -287,8 +278,8 @@ impl Session<'_> {
             let is_on_server = edit.as_ref().is_some_and(|edit| edit.file.host.is_none());
             let (result, ()) =
                 session.change_despite_outage(is_on_server, in_doubt, &claims, |session, in_doubt| {
-                    let is_made = in_doubt
-                        && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
+                    let is_made =
+                        in_doubt && edit.as_ref().is_some_and(|edit| session.was_edited(call, edit, since));
                     (if is_made { 0 } else { session.execute_claimed(call, &claims, &[]) }, ())
                 });
             resized.into_iter().for_each(|fd| session.sync_run(fd));
@@ -301,13 +292,13 @@ impl Session<'_> {
             self.outside.files.carried.note_edit(&edit.file, call);
             self.stamp_copies(vec![edit.file.clone()]);
         }
-        let len = match call.number {
-            SYS_truncate | SYS_ftruncate => call.args[1],
-            SYS_fallocate => call.args[2].saturating_add(call.args[3]),
+        let len = match call.op() {
+            Op::Edit(_, Edited::Length(len)) => len,
+            Op::Edit(_, Edited::Space { start, len, .. }) => start.saturating_add(len),
             _ => 0,
         };
         if is_replayed {
-            repeat_signal(result, len as u64);
+            repeat_signal(result, len);
         }
         resized.into_iter().for_each(|fd| self.put_off_sync(fd));
         self.note_attributes_of_removed(asked.question);
@@ -315,28 +306,22 @@ impl Session<'_> {
     }
 
     /// Whether an earlier incarnation made the call, and it must not be made again. Otherwise that does no harm.
-    pub(super) fn was_edited(
-        &mut self,
-        call: Syscall,
-        place: Option<Place>,
-        before: &Edit,
-        since: Tick,
-    ) -> bool {
+    pub(super) fn was_edited(&mut self, call: Syscall, before: &Edit, since: Tick) -> bool {
         let doing = format!("changing {}", show(&before.file.path));
         self.refresh_for(call);
-        let state = match call.number {
-            SYS_openat | SYS_truncate | SYS_ftruncate => {
+        let state = match call.op() {
+            Op::Open { .. } | Op::Edit(_, Edited::Length(_)) => {
                 Some(effects::State::Length(before.claim.range.start))
             }
             // That only makes room.
-            SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => None,
+            Op::Edit(_, Edited::Space { mode: 0 | FALLOC_FL_KEEP_SIZE, .. }) => None,
             _ => Some(effects::State::Opaque),
         };
         // One that would have changed nothing then may do so later.
         if let Some(state) = state {
             self.note_call_in_flight(&before.file, &before.claim, state);
         }
-        let Some(now) = self.look_at(call, place).filter(|now| now.file.id == before.file.id) else {
+        let Some(now) = self.look_at(call).filter(|now| now.file.id == before.file.id) else {
             self.recorder.halt(format!("it failed while {doing}, and that name is no longer the same file's"))
         };
         if !now.is_void
@@ -346,7 +331,7 @@ impl Session<'_> {
             self.halt_for_rival(&doing, rival.rank);
         }
         // Emptying a file that is empty now would not be harmless a moment later, when another rank has written there.
-        let may_resize = match place {
+        let may_resize = match call.place() {
             Some(_) => rustix::fs::access(&now.file.path[..], rustix::fs::Access::WRITE_OK).is_ok(),
             None => self.outside.files.table[call.int(0)].is_writable(),
         };

@@ -14,15 +14,13 @@ use super::claims::{Action, Claim, EVERYTHING, Log};
 use super::location::Location;
 use super::names::Name;
 use super::table::Inode;
-use super::{bytes_written_by, parts};
-use crate::changes::{self, ByPath};
-use crate::undoing::calls::{changed_through_descriptor, is_writable};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::changes::is_writable;
 use regrow_sys::paths::{MOST_LINKS, join};
 use regrow_sys::process::{real_pid, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Place, Syscall, borrow};
+use regrow_sys::{Op, Place, Syscall, Target, borrow};
 use rustix::io::Result;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -73,9 +71,7 @@ fn claim_for_family(claims: &[Claim]) -> Result<()> {
 
 /// In a child: comes before each of the program's own calls. The thread has finished its earlier ones.
 pub fn end_claims_of_thread(call: Syscall) {
-    if matches!(call.number, SYS_close | SYS_dup2 | SYS_dup3 | SYS_execve | SYS_execveat | SYS_exit_group)
-        && with_threads(|threads| threads.remove(&thread_id())).flatten().is_some()
-    {
+    if call.closed().is_some() && with_threads(|threads| threads.remove(&thread_id())).flatten().is_some() {
         // If this fails they stay open, which is safe.
         let _ = family().and_then(|(mut log, family)| log.end_claims(&format!("{family}.{}", thread_id())));
     }
@@ -97,29 +93,28 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
     let name = |place: Place| Name::of(place.directory, call.path(place.argument));
     let if_absent = |name: Name| name.file.is_none().then(|| name.claim(Action::MakeName));
     let if_present = |name: &Name| name.file.map(|_| name.claim(Action::RemoveName));
-    let edit = || Edit::of(call, Some(place)).map(|edit| edit.map(|edit| edit.claim));
-    let claims = match changes::by_path(call, place) {
-        None => Vec::new(),
-        Some(ByPath::Open(flags)) => {
-            let made =
-                (flags & O_CREAT != 0).then(|| created(call, place, flags)).transpose()?.and_then(if_absent);
+    let edit = || Edit::of(call).map(|edit| edit.map(|edit| edit.claim));
+    let claims = match call.op() {
+        _ if !call.changes_by_path() => Vec::new(),
+        Op::Open { flags, .. } => {
+            let made = (flags & O_CREAT != 0).then(|| created(call, place)).transpose()?.and_then(if_absent);
             vec![made, (flags & O_TRUNC != 0).then(edit).transpose()?.flatten()]
         }
-        Some(ByPath::Move) => {
-            let (from, to) = (name(place)?, name(call.second_place().expect("a move has two paths"))?);
+        Op::Move { from, to, .. } => {
+            let (from, to) = (name(from)?, name(to)?);
             vec![if_present(&from), if_present(&to), Some(to.claim(Action::MakeName))]
         }
-        Some(ByPath::Remove) => vec![if_present(&name(place)?)],
-        Some(ByPath::Make | ByPath::Link) => vec![if_absent(name(place)?)],
-        Some(ByPath::Length | ByPath::Access | ByPath::ExtendedAttribute | ByPath::Times) => vec![edit()?],
+        Op::Remove { .. } => vec![if_present(&name(place)?)],
+        Op::Make(..) | Op::Link { .. } => vec![if_absent(name(place)?)],
+        _ => vec![edit()?],
     };
     Ok(claims.into_iter().flatten().collect())
 }
 
 /// The name that `open` would make, which may lie beyond dangling symbolic links.
-fn created(call: Syscall, place: Place, flags: i32) -> Result<Name> {
+fn created(call: Syscall, place: Place) -> Result<Name> {
     let mut name = Name::of(place.directory, call.path(place.argument))?;
-    for _ in (0..MOST_LINKS).take_while(|_| flags & (O_EXCL | O_NOFOLLOW) == 0) {
+    for _ in (0..MOST_LINKS).take_while(|_| place.follows) {
         let Some(Ok(next)) = name.file.map(|_| rustix::fs::readlink(name.path(), Vec::new())) else { break };
         let next = next.into_bytes();
         let path = if next.starts_with(b"/") { next } else { join(&name.directory.path, &next) };
@@ -133,11 +128,8 @@ pub(super) fn claims_of_call(call: Syscall) -> Result<Vec<Claim>> {
     if let Some(place) = call.place() {
         return claims_by_path(call, place);
     }
-    let changed = changed_through_descriptor(call).filter(|&(fd, _)| shareable(fd).is_some());
-    changed
-        .into_iter()
-        .map(|(fd, _)| Ok(Claim::whole(Location::of(borrow(fd))?.key(), Action::Write)))
-        .collect()
+    let changed = call.changed_descriptor().filter(|&fd| shareable(fd).is_some());
+    changed.into_iter().map(|fd| Ok(Claim::whole(Location::of(borrow(fd))?.key(), Action::Write))).collect()
 }
 
 /// `None` unless it is a regular file that another rank could have open.
@@ -148,15 +140,12 @@ fn shareable(fd: RawFd) -> Option<Inode> {
 }
 
 fn claim_by_descriptor(call: Syscall) -> Result<()> {
-    let is_resize = matches!(call.number, SYS_ftruncate | SYS_fallocate);
-    if is_resize || changes::sets_attribute(call) {
-        let edit = (call.int(0) >= 0 && (!is_resize || is_writable(call.int(0))))
-            .then(|| Edit::of(call, None))
-            .transpose()?
-            .flatten();
+    if let Op::Edit(Target::Open(fd), edited) = call.op() {
+        let may_succeed = fd >= 0 && (edited.is_attribute() || is_writable(fd));
+        let edit = may_succeed.then(|| Edit::of(call)).transpose()?.flatten();
         return claim_for_thread(edit.map(|edit| edit.claim).as_slice());
     }
-    let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
+    let Some((fd, range)) = call.changed_bytes() else { return Ok(()) };
     let Some(inode) = shareable(fd).filter(|_| is_writable(fd)) else { return Ok(()) };
     let held = with_threads(|threads| threads.get(&thread_id())?.get(&inode).cloned());
     let held = held.flatten().unwrap_or_default();
@@ -192,12 +181,8 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
 }
 
 fn appended(call: Syscall) -> Option<Action> {
-    let len = match call.number {
-        SYS_write | SYS_pwrite64 => call.args[2],
-        SYS_writev | SYS_pwritev | SYS_pwritev2 => parts(call).map(|part| part.len()).sum(),
-        _ => return None,
-    };
-    let digest = || crc32fast::hash(&bytes_written_by(call));
+    let len = matches!(call.op(), Op::Write(_)).then(|| call.total())?;
+    let digest = || crc32fast::hash(&call.bytes_written());
     (1..=LONGEST_DIGESTED).contains(&len).then(|| Action::Append { len: len as u64, digest: digest() })
 }
 

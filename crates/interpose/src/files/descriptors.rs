@@ -59,23 +59,23 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         _ if at.is_some_and(|at| at > i64::MAX as u64) => Some(failure(EINVAL)),
         _ if flags & !KNOWN_FLAGS != 0 => refuse("a flag of `preadv2` or `pwritev2`", Errno::OPNOTSUPP),
         _ if flags & RWF_APPEND != 0 && flags & RWF_NOAPPEND != 0 => Some(failure(EINVAL)),
-        _ if let Some(errno) = flaw_of_buffers(call) => Some(failure(errno)),
+        _ if let Some(errno) = call.flaw_of_buffers() => Some(failure(errno)),
         // SAFETY: the kernel would fill this buffer.
         SYS_read | SYS_pread64 => read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
         // SAFETY: the kernel would read this buffer, and nothing else is done to it.
         SYS_write | SYS_pwrite64 => write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at, 0),
         SYS_readv | SYS_preadv | SYS_preadv2 => {
-            let mut whole = vec![0; parts(call).map(|part| part.len()).sum()];
+            let mut whole = vec![0; call.total()];
             let result = read(fd, &mut whole, at)?;
             let mut rest = &whole[..result.max(0) as usize];
-            for part in parts(call) {
+            for part in call.parts() {
                 let (now, later) = rest.split_at(part.len().min(rest.len()));
                 part[..now.len()].copy_from_slice(now);
                 rest = later;
             }
             Some(result)
         }
-        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &bytes_written_by(call), at, flags),
+        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &call.bytes_written(), at, flags),
         SYS_sendfile | SYS_copy_file_range | SYS_splice => copy::copy(call),
         SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX) => None,
         SYS_ioctl if call.args[1] as u64 == FIONBIO => {
@@ -129,44 +129,6 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             Some(transfer(fd, |session| session.use_descriptor(call))?.unwrap_or_else(|error| error))
         }
         _ => with_file(fd, |session| session.use_descriptor(call)),
-    }
-}
-
-/// The kernel's error for a read or write whose buffers it would refuse.
-pub fn flaw_of_buffers(call: Syscall) -> Option<i32> {
-    let is_null = |[address, len]: [usize; 2]| address == 0 && len > 0;
-    match call.number {
-        SYS_read | SYS_pread64 | SYS_write | SYS_pwrite64 => {
-            (is_null([call.args[1], call.args[2]]) || call.args[2] > isize::MAX as usize).then_some(EFAULT)
-        }
-        SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev | SYS_pwritev2 => {
-            if call.args[2] > UIO_MAXIOV as usize || vector(call).any(|[_, len]| len > isize::MAX as usize) {
-                return Some(EINVAL);
-            }
-            let first = vector(call).find(|&[_, len]| len > 0);
-            (is_null([call.args[1], call.args[2]]) || first.is_some_and(is_null)).then_some(EFAULT)
-        }
-        _ => None,
-    }
-}
-
-fn vector(call: Syscall) -> impl Iterator<Item = [usize; 2]> {
-    let count = if call.args[1] == 0 { 0 } else { call.args[2].min(UIO_MAXIOV as usize) };
-    (0..count).filter_map(move |index| call.with(1, call.args[1] + index * size_of::<iovec>()).input(1))
-}
-
-/// The kernel stops at a null one.
-pub fn parts<'call>(call: Syscall) -> impl Iterator<Item = &'call mut [u8]> {
-    let valid = vector(call).take_while(|&[address, len]| address != 0 || len == 0);
-    // SAFETY: the kernel would use these buffers.
-    valid.map(|[address, len]| unsafe { buffer(address, len) })
-}
-
-pub fn bytes_written_by(call: Syscall) -> Vec<u8> {
-    match call.number {
-        // SAFETY: the kernel would read this buffer.
-        SYS_write | SYS_pwrite64 => unsafe { buffer(call.args[1], call.args[2]) }.to_vec(),
-        _ => parts(call).collect::<Vec<_>>().concat(),
     }
 }
 
@@ -305,7 +267,7 @@ impl Session<'_> {
             {
                 self.halt_for_copy(fd)
             }
-            _ => self.edit(call, None, asked),
+            _ => self.edit(call, asked),
         }
     }
 

@@ -46,7 +46,7 @@ fn is_transient(call: Syscall) -> Option<bool> {
         (SYS_write | SYS_writev, _) if children::pipes::is_copied_to_logs(call.int(0)) => Some(false),
         _ if children::pipes::is_vector_for_logs(call) => Some(false),
         _ if !call.op().takes_descriptor() || !concerns_us(call) => None,
-        (SYS_ioctl, _) => crate::changes::through_descriptor(call).map(|_| true),
+        (SYS_ioctl, _) => call.changed_descriptor().map(|_| true),
         (SYS_getcwd | SYS_fstat | SYS_fstatfs | SYS_pread64 | SYS_preadv, _) => None,
         // A reserved number is none of the program's. A restore's own files get those if the program has all that are lower.
         (SYS_close, _) if !is_listed(call.int(0)) => None,

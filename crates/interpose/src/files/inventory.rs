@@ -12,14 +12,13 @@ pub(crate) use election::Election;
 use super::is_in_system;
 use super::own_disk::this_host;
 use crate::script::{is_a_file, named_file};
-use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::unsynced;
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::paths::{MOST_LINKS, join, parent, show, start_of_last};
 use regrow_sys::process::{is_command, real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Place, Syscall, at, borrow, halt_by};
+use regrow_sys::{Op, Place, Syscall, at, borrow, halt_by};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
@@ -390,7 +389,7 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
 }
 
 fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
-    if matches!(call.number, SYS_execve | SYS_execveat) || !crate::script::may_change(call, Some(place)) {
+    if matches!(call.op(), Op::Exec(_)) || !crate::script::may_change(call) {
         return;
     }
     for place in [place].into_iter().chain(call.second_place()) {
@@ -438,17 +437,12 @@ pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Re
     Ok(())
 }
 
-/// The descriptor through which `call` changes a file.
-pub(crate) fn rewritten_by(call: Syscall) -> Option<RawFd> {
-    changed_through_descriptor(call).map(|(fd, _)| fd)
-}
-
 /// Comes before a call by a child or a script.
 pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     if !board.lists_own_disks() {
         return;
     }
-    let attempt = |_| match (refusal(board, call)?, rewritten_by(call)) {
+    let attempt = |_| match (refusal(board, call)?, call.changed_descriptor()) {
         (None, Some(fd)) => list_written(board, board.cut(), fd).map(|()| None),
         (None, None) => list(board, board.cut(), call).map(|()| None),
         (refusal, _) => Ok(refusal),

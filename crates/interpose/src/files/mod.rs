@@ -83,10 +83,7 @@ pub use child_claims::{claim_everything, claim_for_child, end_claims_of_thread};
 pub use child_locks::lock_for_child;
 pub use claims::Log;
 pub use deleted::keep_for_script;
-pub use descriptors::{
-    bytes_written_by, close_range_but, concerns_us, flaw_of_buffers, is_unrecorded, on_descriptor, parts,
-    replace_descriptor,
-};
+pub use descriptors::{close_range_but, concerns_us, is_unrecorded, on_descriptor, replace_descriptor};
 pub use kernel_locks::locks_shown_by;
 pub use late::{end_helpers_change, note_helpers_change, note_late_call, note_unseen_reads};
 pub use leg::{await_resumed_ranks, check_of_directory, require_own_directory};

@@ -124,7 +124,7 @@ pub fn answer_for_others(call: Syscall) -> Option<Returned> {
         return set_appending(call).or_else(|| open_undelegated(call));
     }
     let parts = match is_vectored {
-        true => Vec::from_iter(super::parts(call)),
+        true => Vec::from_iter(call.parts()),
         // SAFETY: the kernel would fill this buffer.
         false => vec![unsafe { buffer(call.args[1], call.args[2].min(i32::MAX as usize)) }],
     };

@@ -252,7 +252,7 @@ impl Session<'_> {
                 {
                     return session.adopt_created(call, flags);
                 }
-                Target::Emptied(edit) if in_doubt && session.was_edited(call, Some(place), edit, since) => {
+                Target::Emptied(edit) if in_doubt && session.was_edited(call, edit, since) => {
                     call.with(2, call.args[2] & !O_TRUNC as usize).execute()
                 }
                 Target::Nothing => {
@@ -317,7 +317,7 @@ impl Session<'_> {
         }
         let is_emptied =
             flags & O_TRUNC != 0 && status.is_ok_and(|status| status.st_mode & S_IFMT == S_IFREG);
-        is_emptied.then(|| self.look_at(call, Some(place))).flatten().map_or(Target::Nothing, Target::Emptied)
+        is_emptied.then(|| self.look_at(call)).flatten().map_or(Target::Nothing, Target::Emptied)
     }
 
     /// An earlier incarnation created the file. Its mode may forbid what its creator could do, so it is attached as after replay.

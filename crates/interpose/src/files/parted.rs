@@ -3,13 +3,11 @@
 
 use super::claims::key;
 use super::inventory::with_lists;
-use crate::undoing::calls::changed_through_descriptor;
-use libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Op, Syscall, borrow};
 use regrow_undo::own_disks::Lists;
 use rustix::fs::CWD;
 use rustix::io::{Errno, Result};
@@ -57,8 +55,8 @@ pub(super) fn note_mapping(path: &[u8], inode: u64) {
 
 /// A signal handler that has interrupted Regrow takes no turn to append.
 pub(super) fn note_handlers_call(call: Syscall) {
-    if matches!(call.number, SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2)
-        && let Some((fd, range)) = changed_through_descriptor(call)
+    if matches!(call.op(), Op::Write(_))
+        && let Some((fd, range)) = call.changed_bytes()
         && range == (0..0)
         && regrow_nfs::is_regular(borrow(fd)) == Ok(true)
     {

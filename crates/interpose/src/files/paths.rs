@@ -106,12 +106,12 @@ fn is_through_process(path: &[u8]) -> bool {
     matches!(parts[..], [b"", b"proc", [b'0'..=b'9', ..], b"fd" | b"cwd" | b"root", [_, ..]])
 }
 
-fn is_change(call: Syscall, place: Place) -> bool {
-    call.number == SYS_chdir || crate::changes::by_path(call, place).is_some()
+fn is_change(call: Syscall) -> bool {
+    call.number == SYS_chdir || call.changes_by_path()
 }
 
 pub(super) fn is_recorded_change(call: Syscall, place: Place) -> bool {
-    is_change(call, place) && is_recorded(call, place, true)
+    is_change(call) && is_recorded(call, place, true)
 }
 
 /// All that a call says about its change, so that a replay which would have made another does not pass for the same.
@@ -160,7 +160,7 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
     let (path, flags) = (call.path(place.argument), call.open_flags());
     if !matches!(call.op(), Op::Look { .. }) && is_through_process(path) {
         return refuse("opening a file through another process in /proc", rustix::io::Errno::ACCESS);
-    } else if !is_recorded(call, place, is_change(call, place)) {
+    } else if !is_recorded(call, place, is_change(call)) {
         if flags.is_some() && ACCELERATORS.iter().any(|prefix| path.starts_with(prefix)) {
             warn_of_device(path);
         } else if flags.is_some() && pipes::has_copied() && open::leads_to_tee(call, place) {
@@ -201,7 +201,7 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
             Op::Remove { .. } => session.remove_name(call, place, asked),
             Op::Make(..) | Op::Link { .. } => session.make_name(call, place, second, asked),
             _ if session.is_scratch(descriptor_named(call, place)) => call.execute(),
-            _ => session.edit(call, Some(place), asked),
+            _ => session.edit(call, asked),
         };
         std::iter::repeat_with(attempt)
             .find(|&result| result != super::pinned::LOOK_AGAIN)

@@ -5,8 +5,8 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+use super::MOST_RECORDED;
 use super::turns::{self, Ask};
-use super::{MOST_RECORDED, parts};
 use crate::Session;
 use crate::children::{exchange, pipes};
 use crate::fence::{self, Fence};
@@ -160,7 +160,7 @@ impl Drop for HeldSignals {
 /// The rank's `read` or `readv`.
 pub fn read(call: Syscall) -> Option<Returned> {
     let mut parts = match call.number {
-        SYS_readv => parts(call).collect(),
+        SYS_readv => call.parts().collect(),
         // SAFETY: the kernel would fill this buffer.
         _ => vec![unsafe { buffer(call.args[1], call.args[2]) }],
     };

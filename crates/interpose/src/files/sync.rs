@@ -7,6 +7,7 @@
 use super::table::{Kind, State, Version, time_of, version};
 use crate::Session;
 use crate::outage::is_outage;
+use regrow_sys::changes::is_writable;
 use regrow_sys::paths::{moved, parent, show};
 use regrow_sys::{Returned, borrow};
 use rustix::fs::{Mode, OFlags};
@@ -145,7 +146,7 @@ impl Session<'_> {
         // Only a descriptor for writing can have had an error to report to the program.
         if time_of(before).age() < DIRTY
             && let Err(errno) = sync(file)
-            && crate::undoing::calls::is_writable(file.as_raw_fd())
+            && is_writable(file.as_raw_fd())
         {
             self.halt_unstored_at(path, errno);
         }

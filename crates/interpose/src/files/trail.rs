@@ -26,10 +26,10 @@ use super::names::unless_absent;
 use crate::Session;
 use crate::fence::{self, Fence};
 use crate::script::{is_a_file, may_change};
-use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::others::{await_any_lease, has_descendants, own_family};
 use libc::*;
 use regrow_shm::{Board, fd};
+use regrow_sys::changes::is_writable;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::process::{command_name, real_pid};
@@ -134,7 +134,8 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
         SYS_connect | SYS_bind if is_server(call.args[1], call.args[2]) => return lasts("used a socket"),
         SYS_sendto if is_server(call.args[4], call.args[5]) => return lasts("used a socket"),
         SYS_sendmsg | SYS_sendmmsg if call.input(1).is_some_and(has_server) => return lasts("used a socket"),
-        SYS_ioctl if !crate::changes::is_harmless_request(call) => {
+        _ if matches!(call.op(), Op::Request { request, .. } if !regrow_sys::changes::is_harmless(request)) =>
+        {
             return lasts("made a call whose effects cannot be seen");
         }
         SYS_execve => return Ok(None),
@@ -146,7 +147,7 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
     if let Some(place) = call.place() {
         return judge_path(call, place);
     }
-    let Some((fd, _)) = changed_through_descriptor(call) else { return Ok(None) };
+    let Some(fd) = call.changed_descriptor() else { return Ok(None) };
     let is_private = is_passing(borrow(fd)) || is_cache(&path_of(fd));
     Ok((!is_private).then(|| format!("changed {}", show(&path_of(fd)))))
 }
@@ -156,7 +157,7 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
 fn is_readers_lock(flock: Syscall) -> bool {
     [LOCK_SH | LOCK_NB, LOCK_UN].contains(&flock.int(1))
         && flock.int(0) >= 0
-        && !crate::undoing::calls::is_writable(flock.int(0))
+        && !is_writable(flock.int(0))
         && super::lock_gaps::is_hdf5(flock.int(0))
         && super::lock_holders::enlist_reader().is_ok()
 }
@@ -186,7 +187,7 @@ fn judge_path(call: Syscall, place: Place) -> Result<Option<String>> {
     let lasts = match call.open_flags() {
         // Shells try the terminal, and a rank has none.
         _ if is_cache(path) || path == b"/dev/tty" => false,
-        None => may_change(call, Some(place)),
+        None => may_change(call),
         Some(flags) if flags & O_PATH != 0 => false,
         Some(flags) => {
             let file = rustix::fs::openat(directory, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());

@@ -1,7 +1,6 @@
 //! What children and scripts write is made to last by syncing its whole file system, and FUSE tells its server nothing of that.
 //! So on FUSE they open files with `O_SYNC`. So they do on NFS, where that keeps an append from being widened to its page.
 
-use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::paths::parent;
@@ -25,14 +24,14 @@ pub(super) fn system_for(
 /// Comes before each call, and tells the rank which file system it has to sync.
 pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
     let status = match call.place() {
-        Some(place) if crate::script::may_change(call, Some(place)) => {
+        Some(place) if crate::script::may_change(call) => {
             let (directory, path) = (at(place.directory), call.path(place.argument));
             let holder = if path.contains(&b'/') { parent(path) } else { b"." };
             // A link may lead from one to another.
             [holder, path].map(|path| rustix::fs::statat(directory, path, AtFlags::empty()).ok())
         }
         Some(_) => return,
-        None => [changed_through_descriptor(call).and_then(|(fd, _)| crate::script::named_file(fd)), None],
+        None => [call.changed_descriptor().and_then(crate::script::named_file), None],
     };
     status.into_iter().flatten().for_each(|status| board.note_changed_system(status.st_dev));
 }

@@ -96,7 +96,7 @@ fn show(call: Syscall) -> Option<Returned> {
         SYS_read | SYS_pread64 | SYS_readv => renew(call, &show_contents),
         SYS_getdents64 if path_of(call.int(0)) == b"/proc" => {
             let ids = ids()?;
-            crate::script::ids::check(&Board(borrow(fd::LENT_BOARD)), call, None);
+            crate::script::ids::check(&Board(borrow(fd::LENT_BOARD)), call);
             super::listing::renumber(call, |id| {
                 ids.first(id).or_else(|| ids.real(id).is_none().then_some(id))
             })

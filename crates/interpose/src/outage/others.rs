@@ -6,7 +6,6 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::{is_outage, outage_of, waited_in_vain};
-use crate::changes::{self, ByPath};
 use crate::files::descriptor_named;
 use crate::files::nfs;
 use crate::undoing::others;
@@ -16,7 +15,7 @@ use regrow_shm::{Board, fd};
 use regrow_sys::paths::{show, start_of_last};
 use regrow_sys::process::is_command;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Place, Returned, Syscall, Target, at, borrow, failure, halt_by};
+use regrow_sys::{Edited, End, Op, Returned, Syscall, Target, Transfer, at, borrow, failure, halt_by};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
@@ -57,45 +56,42 @@ fn is_file(fd: RawFd) -> bool {
     matches!(kind_of(fd), Some(S_IFREG | S_IFDIR))
 }
 
-fn classify_name(call: Syscall, place: Place) -> Remedy {
-    match changes::by_path(call, place) {
-        None => Remedy::LookAgain,
-        Some(ByPath::Open(flags)) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Remedy::Halt,
-        Some(ByPath::Open(_) | ByPath::Length | ByPath::Access | ByPath::Times) => Remedy::ChangeAgain,
-        Some(ByPath::Make | ByPath::Link | ByPath::Remove | ByPath::Move | ByPath::ExtendedAttribute) => {
-            Remedy::Halt
-        }
+fn classify_name(call: Syscall) -> Remedy {
+    match call.op() {
+        _ if !call.changes_by_path() => Remedy::LookAgain,
+        Op::Open { flags, .. } if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Remedy::Halt,
+        Op::Edit(_, Edited::Attribute { .. }) => Remedy::Halt,
+        Op::Open { .. } | Op::Edit(..) => Remedy::ChangeAgain,
+        _ => Remedy::Halt,
     }
 }
 
 fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
-    let first = call.int(0);
     let flags = |fd: RawFd| rustix::fs::fcntl_getfl(borrow(fd.max(0))).unwrap_or(OFlags::empty());
     let is_synced = |fd| flags(fd).bits() as i32 & O_DSYNC != 0;
-    let write = |fd| {
-        let has_own_flags = call.number == SYS_pwritev2 && call.int(5) != 0;
-        let is_repeatable = is_synced(fd) && !flags(fd).contains(OFlags::APPEND) && !has_own_flags;
-        (fd, if is_repeatable { Remedy::ChangeAgain } else { Remedy::Halt })
-    };
-    let copy = |from, to| if kind_of(to) == Some(S_IFIFO) { (from, Remedy::LookAgain) } else { write(to) };
-    let (fd, remedy) = match call.number {
-        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 | SYS_lseek
-        | SYS_fstat | SYS_fstatfs | SYS_fgetxattr | SYS_flistxattr | SYS_fchdir => (first, Remedy::LookAgain),
-        SYS_mmap if call.int(3) & MAP_ANONYMOUS == 0 => (call.int(4), Remedy::LookAgain),
-        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 => write(first),
-        SYS_sendfile => copy(call.int(1), first),
-        SYS_copy_file_range | SYS_splice => copy(first, call.int(2)),
-        SYS_fchmod | SYS_fchown => (first, Remedy::ChangeAgain),
-        SYS_ftruncate if is_synced(first) => (first, Remedy::ChangeAgain),
-        SYS_fsync | SYS_fdatasync if is_synced(first) || kind_of(first) == Some(S_IFDIR) => {
-            (first, Remedy::ChangeAgain)
+    let is_repeatable = |fd| is_synced(fd) && !flags(fd).contains(OFlags::APPEND);
+    let (fd, remedy) = match call.op() {
+        Op::Read(Transfer { fd, .. })
+        | Op::Look { file: Target::Open(fd), .. }
+        | Op::Enter(Target::Open(fd))
+        | Op::List(fd)
+        | Op::Seek { fd, .. }
+        | Op::Map { fd: Some(fd), .. }
+        | Op::Control { fd, command: F_SETFL }
+        | Op::Lock { fd, .. } => (fd, Remedy::LookAgain),
+        Op::Copy { from, to, .. } if kind_of(to.fd) == Some(S_IFIFO) => (from.fd, Remedy::LookAgain),
+        Op::Write(Transfer { fd, flags: 0, .. }) | Op::Copy { to: End { fd, .. }, .. }
+            if is_repeatable(fd) =>
+        {
+            (fd, Remedy::ChangeAgain)
         }
-        SYS_close if is_synced(first) || !flags(first).intersects(OFlags::ACCMODE) => (first, Remedy::Ignore),
-        SYS_close | SYS_fsync | SYS_fdatasync => (first, Remedy::Halt),
-        SYS_ioctl if matches!(changes::request(call), FICLONE | FICLONERANGE) => (first, Remedy::ChangeAgain),
-        SYS_fcntl if call.int(1) == F_SETFL => (first, Remedy::LookAgain),
-        _ if matches!(call.op(), Op::Lock { .. }) => (first, Remedy::LookAgain),
-        _ => (changes::through_descriptor(call)?, Remedy::Halt),
+        Op::Edit(Target::Open(fd), Edited::Mode(_) | Edited::Owner { .. }) => (fd, Remedy::ChangeAgain),
+        Op::Edit(Target::Open(fd), Edited::Length(_)) if is_synced(fd) => (fd, Remedy::ChangeAgain),
+        Op::Sync(fd) if is_synced(fd) || kind_of(fd) == Some(S_IFDIR) => (fd, Remedy::ChangeAgain),
+        Op::Request { fd, request: FICLONE | FICLONERANGE } => (fd, Remedy::ChangeAgain),
+        Op::Close(fd) if is_synced(fd) || !flags(fd).intersects(OFlags::ACCMODE) => (fd, Remedy::Ignore),
+        Op::Close(fd) | Op::Sync(fd) => (fd, Remedy::Halt),
+        _ => (call.changed_descriptor()?, Remedy::Halt),
     };
     is_file(fd).then_some((fd, remedy))
 }
@@ -121,12 +117,10 @@ fn is_cut_short(program: &[u8]) -> bool {
 
 /// The other name of a `rename` or a `link`, or the source of a copy. It may be on another file system.
 fn second_target(call: Syscall) -> Option<Target> {
-    let source = match call.number {
-        SYS_sendfile => call.int(1),
-        SYS_copy_file_range | SYS_splice => call.int(0),
-        _ => return call.second_place().map(Target::Name),
-    };
-    is_file(source).then_some(Target::Open(source))
+    match call.op() {
+        Op::Copy { from, .. } => is_file(from.fd).then_some(Target::Open(from.fd)),
+        _ => call.second_place().map(Target::Name),
+    }
 }
 
 /// The answer to a look that one of the checks of `call` takes at its file. An error would pass for "no such file".
@@ -150,7 +144,7 @@ impl FileCall {
         (is_script || others::is_child()).then_some(())?;
         let (target, remedy) = match (call.op(), call.place()) {
             (Op::Exec(place), _) => (Target::Name(place), Remedy::LookAgain),
-            (_, Some(place)) => (Target::Name(place), classify_name(call, place)),
+            (_, Some(place)) => (Target::Name(place), classify_name(call)),
             _ => classify_open(call).map(|(fd, remedy)| (Target::Open(fd), remedy))?,
         };
         let closed_path = (call.number == SYS_close && remedy == Remedy::Halt).then(|| path_of(call.int(0)));
@@ -180,7 +174,7 @@ impl FileCall {
         let call = self.call;
         let mut result = result.or_else(|| nfs::answer_for_others(call)).unwrap_or_else(|| call.execute());
         let is_copy = matches!(call.number, SYS_sendfile | SYS_splice);
-        let is_exec = matches!(call.number, SYS_execve | SYS_execveat);
+        let is_exec = matches!(call.op(), Op::Exec(_));
         let outage = |result| {
             outage_of(result).filter(|&errno| match errno {
                 // That is the pipe's error.
@@ -197,8 +191,7 @@ impl FileCall {
             Remedy::Halt => halt_by(&self.board(), &self.why_in_doubt(errno)),
             // The checks that come before the call could not see the file either.
             Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
-                let answer =
-                    if self.is_script { script::route(call, call.place()) } else { others::route(call) };
+                let answer = if self.is_script { script::route(call) } else { others::route(call) };
                 let answer = answer.or_else(|| crate::code::before_kernel(call));
                 result = answer.unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)
@@ -209,8 +202,7 @@ impl FileCall {
 
     /// No wait brings back a file that the server has deleted, and a shell takes that error for the file's end.
     fn doubt_if_unread(&self, result: Returned) -> Returned {
-        let is_read =
-            matches!(self.call.number, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2);
+        let is_read = matches!(self.call.op(), Op::Read(_));
         if is_read && result == failure(ESTALE) && !self.is_own() && !self.board().is_dismissed() {
             crate::doubt::note(&format!(
                 "has a script or a command that could not read {}, which another machine has deleted or replaced",

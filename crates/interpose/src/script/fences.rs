@@ -11,10 +11,10 @@ use crate::files::trail;
 use crate::outage::patiently;
 use crate::session::Question;
 use libc::*;
+use regrow_sys::Syscall;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{command_name, sleep};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Place, Syscall};
 use std::time::Duration;
 
 const NAP: Duration = Duration::from_millis(1);
@@ -63,8 +63,8 @@ pub fn before_change(what: &str) {
 }
 
 /// Comes before each call by a script.
-pub fn before_call(call: Syscall, place: Option<Place>) {
-    if may_make_code(call, place) {
+pub fn before_call(call: Syscall) {
+    if may_make_code(call) {
         board().note_changed_files();
     }
     let Some((fence, _)) = due() else { return };
@@ -85,11 +85,12 @@ fn is_stderr(fd: i32) -> bool {
 }
 
 /// To open a log, make a directory or take a lock leaves every program as it was.
-fn may_make_code(call: Syscall, place: Option<Place>) -> bool {
+fn may_make_code(call: Syscall) -> bool {
     !matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_flock | SYS_fcntl | SYS_execve | SYS_execveat)
-        && place
+        && call
+            .place()
             .is_none_or(|place| call.open_flags().is_none() && super::is_a_file(call.path(place.argument)))
-        && super::may_change(call, place)
+        && super::may_change(call)
 }
 
 /// Call as an incarnation begins.
@@ -107,9 +108,9 @@ pub fn require_none() {
 
 impl Session<'_> {
     /// Comes before each call by a program that may yet be the rank. Once it has started another, it is part of a script.
-    pub(crate) fn before_early_call(call: Syscall, place: Option<Place>) {
+    pub(crate) fn before_early_call(call: Syscall) {
         if board().has_script() {
-            before_call(call, place);
+            before_call(call);
         }
     }
 

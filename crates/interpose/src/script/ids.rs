@@ -12,7 +12,7 @@ use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Place, Returned, Syscall, failure, halt_by};
+use regrow_sys::{Returned, Syscall, failure, halt_by};
 use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
@@ -101,8 +101,8 @@ pub fn list_in_rank(call: Syscall) -> Option<Returned> {
 }
 
 /// Comes before a call by a script or a child. The result is the call's, if it has been made.
-pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> Option<Returned> {
-    let (pid, result) = match (call.number, place) {
+pub fn check(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    let (pid, result) = match (call.number, call.place()) {
         (SYS_kill | SYS_pidfd_open | SYS_getpgid | SYS_getsid, _) => {
             let pid = call.int(0).unsigned_abs();
             let is_signal = call.number == SYS_kill && call.int(1) != 0;
@@ -149,6 +149,6 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
 }
 
 /// The same in the rank.
-pub fn check_in_rank(call: Syscall, place: Option<Place>) -> Option<Returned> {
-    (!crate::threads::is_inside()).then(|| check(&super::board(), call, place))?
+pub fn check_in_rank(call: Syscall) -> Option<Returned> {
+    (!crate::threads::is_inside()).then(|| check(&super::board(), call))?
 }

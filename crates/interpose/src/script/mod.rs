@@ -42,7 +42,7 @@ use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Place, Returned, Syscall, borrow, failure, halt_by};
+use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
 use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -83,12 +83,12 @@ fn board() -> Board<BorrowedFd<'static>> {
     Board(borrow(fd::BOARD))
 }
 
-/// A call by a watched process. `place` is where its path is, if it has one.
-pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
-    tee::keep_log(call, || answer(call, place))
+/// A call by a watched process.
+pub fn route(call: Syscall) -> Option<Returned> {
+    tee::keep_log(call, || answer(call))
 }
 
-fn answer(call: Syscall, place: Option<Place>) -> Option<Returned> {
+fn answer(call: Syscall) -> Option<Returned> {
     match call.number {
         // Python closes every descriptor before it starts a program.
         SYS_close if KEPT.contains(&call.int(0)) => Some(failure(EBADF)),
@@ -97,16 +97,16 @@ fn answer(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => {
-            waiting::forestall(call, place);
-            companions::before_call(call, place);
-            fences::before_call(call, place);
+            waiting::forestall(call);
+            companions::before_call(call);
+            fences::before_call(call);
             if call.number == SYS_kill && call.int(1) != 0 {
                 waiting::note_signal(call);
             }
-            if let Some(result) = ids::check(&board(), call, place) {
+            if let Some(result) = ids::check(&board(), call) {
                 return Some(result);
             }
-            nameless::check(call, place);
+            nameless::check(call);
             crate::undoing::others::prepare(&board(), call)
                 .or_else(|| crate::files::writing_through::open(&board(), call))
                 .or_else(|| crate::files::lock_for_child(&board(), call))

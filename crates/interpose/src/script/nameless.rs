@@ -11,7 +11,7 @@ use crate::files::open_descriptors;
 use libc::*;
 use regrow_sys::process::{command_name, real_pid};
 use regrow_sys::procfs::{self, flags_and_offset, path_of};
-use regrow_sys::{Place, Syscall, at, borrow};
+use regrow_sys::{Op, Place, Syscall, at, borrow};
 use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
@@ -95,19 +95,18 @@ fn leads_to_stand_in(call: Syscall, Place { directory, argument, .. }: Place) ->
 }
 
 /// A stand-in may only be duplicated, passed on to a program that is watched, and closed.
-pub fn check(call: Syscall, place: Option<Place>) {
-    let is_at = |argument| is_stand_in(call.int(argument));
-    let is_used = match (call.number, place) {
-        (_, Some(place)) => leads_to_stand_in(call, place),
-        (SYS_close | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_getcwd, _) => false,
-        (SYS_mmap, _) => call.int(3) & MAP_ANONYMOUS == 0 && is_at(4),
-        (SYS_sendfile | SYS_tee, _) => is_at(0) || is_at(1),
-        (SYS_splice | SYS_copy_file_range, _) => is_at(0) || is_at(2),
-        (SYS_execve | SYS_execveat, _) => {
+pub fn check(call: Syscall) {
+    let is_used = match call.op() {
+        op if let Some(place) = op.place() => leads_to_stand_in(call, place),
+        Op::Close(_) | Op::Duplicate { .. } | Op::Control { .. } => false,
+        Op::Lock { .. } if call.number == SYS_fcntl => false,
+        Op::Pipe => call.number == SYS_tee && [call.int(0), call.int(1)].into_iter().any(is_stand_in),
+        Op::Exec(_) => {
             open_descriptors().is_ok_and(|fds| fds.into_iter().any(is_stand_in))
                 && (call.number == SYS_execveat || cannot_be_watched(call))
         }
-        _ => call.op().takes_descriptor() && is_at(0),
+        Op::CloseRange => is_stand_in(call.int(0)),
+        op => op.descriptors().any(is_stand_in),
     };
     if is_used {
         halt(&format!(

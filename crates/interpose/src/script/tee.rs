@@ -8,7 +8,7 @@ use super::sharing::descriptors;
 use super::{board, family};
 use crate::Session;
 use crate::children::pipes;
-use crate::files::{bytes_written_by, replace_descriptor};
+use crate::files::replace_descriptor;
 use crate::route::make;
 use crate::threads::{self, Patience};
 use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write, SYS_writev};
@@ -208,7 +208,7 @@ pub(super) fn keep_log(call: Syscall, route: impl FnOnce() -> Option<Returned>) 
     // A signal may cut it short, and the caller then writes the rest again.
     let printed = route().unwrap_or_else(|| call.execute());
     if printed > 0 {
-        let joined = (call.number == SYS_writev).then(|| bytes_written_by(call));
+        let joined = (call.number == SYS_writev).then(|| call.bytes_written());
         let start = joined.as_ref().map_or(call.args[1], |it| it.as_ptr() as usize);
         make(Syscall { number: SYS_write, args: [LOG as usize, start, printed as usize, 0, 0, 0] });
     }

@@ -9,7 +9,7 @@ use crate::files::ProcessLocks;
 use libc::*;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{real_pid, sleep, thread};
-use regrow_sys::{Place, Returned, Syscall, end_incarnation, procfs};
+use regrow_sys::{Returned, Syscall, end_incarnation, procfs};
 use rustix::process::{Pid, Signal};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -85,12 +85,12 @@ fn heed_interrupt(signal: i32) {
 
 /// Comes before each call. A captured process that acts before the rank has left has been sent a signal, and runs a
 /// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
-pub fn forestall(call: Syscall, place: Option<Place>) {
+pub fn forestall(call: Syscall) {
     let is_beside_wait = WAITING_THREAD.load(Relaxed) != thread()
         && (has_image() || is_this_process(&WITHDRAWING_PROCESS) && !IS_WITHDRAWING.get());
-    if is_beside_wait && reaches_outside(call, place) {
+    if is_beside_wait && reaches_outside(call) {
         return withdraw_image();
-    } else if CAPTURED_THREAD.load(Relaxed) != thread() || !has_effect(call, place) {
+    } else if CAPTURED_THREAD.load(Relaxed) != thread() || !has_effect(call) {
         return;
     }
     CAPTURED_THREAD.store(0, Relaxed);
@@ -169,18 +169,18 @@ pub fn note_signal(call: Syscall) {
 }
 
 /// What another thread has only read is in no image either.
-fn reaches_outside(call: Syscall, place: Option<Place>) -> bool {
-    place.is_some()
+fn reaches_outside(call: Syscall) -> bool {
+    call.place().is_some()
         || call.op().takes_descriptor() && call.number != SYS_mmap
-        || has_effect(call, place)
+        || has_effect(call)
         || !matches!(crate::files::trail::judge(call), Ok(None))
 }
 
-fn has_effect(call: Syscall, place: Option<Place>) -> bool {
+fn has_effect(call: Syscall) -> bool {
     match call.number {
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork | SYS_execve | SYS_exit_group => true,
         SYS_write | SYS_writev if matches!(call.int(0), 1 | 2) => true,
-        _ => super::changes::may_change(call, place),
+        _ => super::changes::may_change(call),
     }
 }
 

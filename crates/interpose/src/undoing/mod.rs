@@ -70,7 +70,7 @@ pub fn complaint(errno: Errno) -> String {
 impl Session<'_> {
     /// Waits for a lease, with the archives safe from `call`. To find out again that it `is_on_server` would cost requests.
     pub(crate) fn await_lease_for(&mut self, call: Syscall, is_on_server: bool) {
-        match crate::files::inventory::rewritten_by(call) {
+        match call.changed_descriptor() {
             _ if is_on_server => {}
             Some(fd) => self.list_before_change(fd),
             None => self.list_in_inventory(call),

@@ -168,7 +168,7 @@ fn answer(call: Syscall) -> Option<Returned> {
                 trail::before(form);
                 insist_on(|| crate::files::claim_for_child(form));
             }
-            let result = crate::script::ids::check(&board, call, call.place())
+            let result = crate::script::ids::check(&board, call)
                 .or_else(|| prepare(&board, call))
                 .or_else(|| writing_through::open(&board, form))
                 .or_else(|| crate::files::lock_for_child(&board, call))
@@ -197,19 +197,15 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
 
 /// The process has finished with the files that this call closes.
 fn note_closing(call: Syscall) {
-    let descriptors = match call.number {
-        SYS_close => call.int(0)..=call.int(0),
-        SYS_dup2 | SYS_dup3 => call.int(1)..=call.int(1),
-        SYS_execve | SYS_execveat | SYS_exit_group => 0..=RawFd::MAX,
-        _ => return,
-    };
-    if let Ok(Some(recorder)) = UNDO_RECORDER.try_lock().as_deref_mut() {
+    if let Some(descriptors) = call.closed()
+        && let Ok(Some(recorder)) = UNDO_RECORDER.try_lock().as_deref_mut()
+    {
         recorder.before_closing(descriptors);
     }
 }
 
 pub fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
-    if clock() + 2 * LEASE_SLACK >= board.lease() && crate::script::may_change(call, call.place()) {
+    if clock() + 2 * LEASE_SLACK >= board.lease() && crate::script::may_change(call) {
         await_any_lease(board);
     }
 }
@@ -243,7 +239,7 @@ pub fn before_mremap(call: Syscall, is_inherited: bool) -> Option<Returned> {
 
 /// Keeps what the call is about to change. The result is the call's, if it must not be made.
 pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    if call.number == SYS_mmap && calls::changed_through_descriptor(call).is_some() {
+    if call.number == SYS_mmap && call.changed_descriptor().is_some() {
         HAS_MAPPED.store(true, Relaxed);
     }
     let cut @ 1.. = board.cut() else { return None };
@@ -251,7 +247,7 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     if board.is_dismissed() {
         // No resume brings this process back, and nothing tells its own work from what a rank will ask for again.
         // It is not ended by an error, since the job and its directory may be long gone.
-        if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call, call.place()) {
+        if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call) {
             let what =
                 format!("`{}`, which a rank had left running as it exited, changed files", command_name());
             if with_recorder(&mut None, board, cut, &|recorder| recorder.before_unseen(what.clone())).is_ok()

@@ -36,10 +36,6 @@ impl Server<'_> {
     }
 }
 
-pub fn concerns_us(call: Syscall) -> bool {
-    matches!(call.number, SYS_bind | SYS_connect | SYS_sendto | SYS_sendmsg | SYS_sendmmsg)
-}
-
 /// For a call that binds or connects a socket, or that sends a datagram.
 pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
     let called = match call.number {

@@ -24,7 +24,7 @@ impl OffsetTurn {
             return None;
         }
         let board = Board::lent().or_else(Board::inherited).filter(|board| board.cut() > 0)?;
-        let (_, range) = super::calls::changed_through_descriptor(call).filter(|it| !it.1.is_empty())?;
+        let (_, range) = call.changed_bytes().filter(|it| !it.1.is_empty())?;
         let status = rustix::fs::fstat(borrow(target)).ok()?;
         (status.st_mode & S_IFMT == S_IFREG && range.start < status.st_size as u64)
             .then(|| OffsetTurn::on(board.0.as_raw_fd()))

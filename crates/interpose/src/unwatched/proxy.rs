@@ -310,7 +310,7 @@ pub fn judge(
 fn pass_unless_stored(tracee: Tracee, call: Syscall, argument: usize) -> Option<Verdict> {
     let file = tracee.descriptor(call.int(argument))?;
     let call = call.with(argument, file.0 as usize);
-    crate::undoing::calls::changed_through_descriptor(call).is_none().then_some(())?;
+    call.changed_descriptor().is_none().then_some(())?;
     crate::outage::patiently(|_| crate::files::nfs::prepare_for_others(call)).ok()?;
     trail::follow(call);
     Some(Verdict::Pass)
@@ -349,7 +349,7 @@ fn judge_path(
             Some(flags) if is_through_file => (flags & (O_CREAT | O_TRUNC) == 0).then_some(Verdict::Pass),
             Some(_) if named.is_none() => mirror.pass_behind_fence(board),
             Some(_) => Some(Verdict::Pass),
-            None => (!crate::script::may_change(mirror.call, Some(place))).then_some(Verdict::Pass),
+            None => (!crate::script::may_change(mirror.call)).then_some(Verdict::Pass),
         };
     }
     let Some(flags) = flags else {

@@ -12,7 +12,7 @@ use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::{is_command, real_pid, thread_id};
-use regrow_sys::{Syscall, borrow, procfs, raw};
+use regrow_sys::{Op, Syscall, borrow, procfs, raw};
 use rustix::io::retry_on_intr;
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use std::collections::BTreeMap;
@@ -218,7 +218,7 @@ impl Tracer {
             return;
         };
         let verdict = match self.stage {
-            Stage::BeforeExec if matches!(call.number, SYS_execve | SYS_execveat) => Verdict::Release,
+            Stage::BeforeExec if matches!(call.op(), Op::Exec(_)) => Verdict::Release,
             Stage::Tracing => match proxy::judge(&self.board, tracee, call, &|id| {
                 id == tracee.0 || self.threads.contains_key(&id)
             }) {

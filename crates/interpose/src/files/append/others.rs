@@ -8,12 +8,10 @@ use super::turn::{Pause, unless};
 use crate::files::claims::{Key, Log, key};
 use crate::files::location::Location;
 use crate::outage::patiently;
-use crate::undoing::calls::changed_through_descriptor;
-use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Returned, Syscall, borrow, halt_by, returned};
+use regrow_sys::{Op, Returned, Syscall, borrow, halt_by, returned};
 use rustix::fs;
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -66,8 +64,8 @@ impl Waiter {
 
 /// The file on NFS to which the call appends.
 fn appended_by(call: Syscall) -> Option<(RawFd, Key)> {
-    matches!(call.number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2).then_some(())?;
-    let (fd, _) = changed_through_descriptor(call).filter(|(_, range)| *range == (0..0))?;
+    matches!(call.op(), Op::Write(_)).then_some(())?;
+    let (fd, _) = call.changed_bytes().filter(|(_, range)| *range == (0..0))?;
     let look = || regrow_nfs::is_regular(borrow(fd))?.then(|| Location::of(borrow(fd))).transpose();
     Some((fd, crate::outage::others::look_before(call, look).ok()??.key()))
 }

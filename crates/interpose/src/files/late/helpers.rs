@@ -13,13 +13,12 @@ use crate::files::location::{Location, open_path};
 use crate::files::names::{Name, unless_absent};
 use crate::files::this_host;
 use crate::outage::patiently;
-use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_nfs::Process;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Syscall, at, borrow, halt_by};
+use regrow_sys::{Op, Syscall, at, borrow, halt_by};
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::Result;
@@ -39,7 +38,7 @@ fn own_name(board: &Board<BorrowedFd>) -> Vec<u8> {
 /// The path that the call changes, whether that is on an own disk, and the file if it has that open.
 fn subject(call: Syscall) -> Option<(Vec<u8>, bool, Option<FileId>)> {
     let Some(place) = call.place() else {
-        let (fd, _) = changed_through_descriptor(call).filter(|it| it.0 >= 0)?;
+        let fd = call.changed_descriptor()?;
         let at = is_stored(borrow(fd)).then(|| Location::of(borrow(fd)).ok())??;
         return Some((at.path, at.host.is_some(), Some(at.id)));
     };
@@ -96,8 +95,7 @@ pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
 /// Comes before each call by any process of the job.
 pub fn end_helpers_change(call: Syscall) {
     let ends =
-        matches!(call.number, SYS_close | SYS_dup2 | SYS_dup3 | SYS_execve | SYS_execveat | SYS_exit_group)
-            || matches!(call.number, SYS_wait4 | SYS_waitid | SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork);
+        call.closed().is_some() || call.op() == Op::Start || matches!(call.number, SYS_wait4 | SYS_waitid);
     if ends
         && NOTED.get().0 != 0
         && NOTED.take().0 == thread_id()

@@ -7,9 +7,8 @@ use super::tape::{Deed, Former, NAP, Tape, Word};
 use super::{descent, present};
 use crate::children::starts_thread;
 use crate::files::location::{Location, refresh};
-use crate::files::{bytes_written_by, reopen};
+use crate::files::reopen;
 use crate::route::make;
-use crate::undoing::calls::changed_through_descriptor;
 use crate::undoing::others::{await_lease, is_child, own_family};
 use libc::*;
 use regrow_shm::{Board, clock, fd};
@@ -126,7 +125,7 @@ fn note(tape: &Tape, step: &Step, family: u64) -> Returned {
     let Ok(Some(what)) = super::judge(call) else { return make(call) };
     // A machine that has been cut off stops here, with no change in doubt.
     await_lease(tape.0, call);
-    let written = changed_through_descriptor(call);
+    let written = call.changed_bytes();
     // A handler would wait for the turn that its own thread has, or jump out of it.
     let made = without_signals(|| {
         let _turn = tape.await_turn().ok().filter(|_| tape.get(Word::Owner) == family)?;
@@ -226,7 +225,7 @@ fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
     let is_write =
         matches!(call.number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev) || source(call).is_some();
     // An append has no range, and its bytes could be another process's.
-    let (fd, range) = changed_through_descriptor(call).filter(|it| is_write && !it.1.is_empty())?;
+    let (fd, range) = call.changed_bytes().filter(|it| is_write && !it.1.is_empty())?;
     let _lifted = lift_limits();
     let file = reopen(fd, OFlags::RDONLY).ok()?;
     let len = refresh(&file).ok()?;
@@ -237,7 +236,7 @@ fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
         let mut bytes = vec![0; len as usize];
         (rustix::io::pread(file, &mut bytes[..], at) == Ok(bytes.len())).then_some(bytes)
     };
-    let own = if source(call).is_none() { bytes_written_by(call) } else { Vec::new() };
+    let own = if source(call).is_none() { call.bytes_written() } else { Vec::new() };
     const PIECE: u64 = 1 << 20;
     for at in (range.start..range.end.min(len)).step_by(PIECE as usize) {
         let (done, count) = (at - range.start, PIECE.min(range.end.min(len) - at));

@@ -3,10 +3,9 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::files::claims::{Key, key};
+use crate::files::is_in_system;
 use crate::files::location::Location;
 use crate::files::paths::origin;
-use crate::files::{is_in_system, parts};
-use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_sys::paths::{components, is_within, start_of_last};
 use regrow_sys::procfs::path_of;
@@ -167,8 +166,8 @@ fn details<'call>(call: Syscall) -> Option<(&'static [usize], Vec<&'call mut [u8
     Some(match call.number {
         SYS_write => (&[], vec![bytes(1, call.args[2])]),
         SYS_pwrite64 => (&[3], vec![bytes(1, call.args[2])]),
-        SYS_writev => (&[], parts(call).collect()),
-        SYS_pwritev => (&[3], parts(call).collect()),
+        SYS_writev => (&[], call.parts().collect()),
+        SYS_pwritev => (&[3], call.parts().collect()),
         SYS_sendfile => (&[3], vec![bytes(2, 8)]),
         SYS_copy_file_range => (&[4], vec![bytes(1, 8), bytes(3, 8)]),
         SYS_ioctl if call.args[1] as u64 == FICLONE => (&[2], vec![]),
@@ -202,7 +201,7 @@ fn disk(call: Syscall, job: u64) -> Option<u32> {
     };
     let is_regular = |it: &Statx| u32::from(it.stx_mode) & S_IFMT == S_IFREG;
     let Some(place) = call.place().filter(|place| !call.path(place.argument).is_empty()) else {
-        let fd = changed_through_descriptor(call).map_or(call.int(0), |it| it.0);
+        let fd = call.changed_descriptor().unwrap_or(call.int(0));
         let status = glance(fd, b"")
             .filter(|it| it.stx_nlink > 0 && is_followed_file(fd) && !is_hidden(&path_of(fd)))?;
         return of(borrow(fd), is_regular(&status)).filter(|_| !path_of(fd).ends_with(b" (deleted)"));
@@ -253,7 +252,7 @@ impl Step {
                 numbers.iter().map(|&it| call.args[it] as u64).chain(bytes.iter().map(|it| xxh3_64(it))),
             );
             words.extend(source(call).map(|it| version(it.0, b"")).into_iter().chain([disk.into()]));
-            words.extend(changed_through_descriptor(call).map(|it| it.1.start));
+            words.extend(call.changed_bytes().map(|it| it.1.start));
             Kind::Change
         } else {
             words.push(xxh3_64(used(&call)?.1));
@@ -267,7 +266,7 @@ impl Step {
         }
         if call.place().is_none() {
             let first = if call.number == SYS_getcwd { AT_FDCWD } else { call.int(0) };
-            let target = changed_through_descriptor(call).map_or(first, |it| it.0);
+            let target = call.changed_descriptor().unwrap_or(first);
             words.extend([Some(target), source(call).map(|it| it.0)].into_iter().flatten().map(inode));
         }
         if matches!(call.number, SYS_read | SYS_readv | SYS_getdents64) {
@@ -342,7 +341,7 @@ impl Step {
             }
             SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let (mut hasher, mut left) = (Box::new(Xxh3::new()), result as usize);
-                for part in parts(call) {
+                for part in call.parts() {
                     hasher.update(&part[..left.min(part.len())]);
                     left = left.saturating_sub(part.len());
                 }

@@ -12,7 +12,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::fence::{self, Fence};
-use crate::files::{bytes_written_by, trail};
+use crate::files::trail;
 use crate::outage::patiently;
 use crate::script::{await_lease_of_script, board, halt, may_change, named_file};
 use libc::*;
@@ -21,7 +21,7 @@ use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::process::{real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Place, Syscall, borrow};
+use regrow_sys::{Syscall, borrow};
 use rustix::fs::{Mode, OFlags};
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -29,15 +29,15 @@ use std::time::Duration;
 const NAP: Duration = Duration::from_millis(2);
 
 /// Comes before each call by a script.
-pub fn before_call(call: Syscall, place: Option<Place>) {
+pub fn before_call(call: Syscall) {
     let is_in_force = !board().has_rank_left() || super::resting::is_restored() && !board().is_dismissed();
     if board().companions_epoch() == 0 || !is_in_force {
         return;
     }
-    if place.is_some() && board().is_capture_late() {
+    if call.place().is_some() && board().is_capture_late() {
         board().note_late_look();
     }
-    let opened = place.filter(|&place| call.open_flags().is_some() && may_change(call, Some(place)));
+    let opened = call.place().filter(|_| call.open_flags().is_some() && may_change(call));
     let what = patiently(|_| trail::judge(call)).unwrap_or(Some("used a file".into()));
     let Some(what) = what.or(opened.map(|place| format!("changed {}", show(call.path(place.argument)))))
     else {
@@ -141,7 +141,7 @@ fn extends_or_repeats(call: Syscall) -> Option<bool> {
     // To open the file makes a client of NFS ask the server.
     let file = patiently(|_| rustix::fs::open(format!("/proc/self/fd/{fd}"), OFlags::CLOEXEC, Mode::empty()));
     let Ok(file) = file else { return Some(offset == size) };
-    let bytes = bytes_written_by(call);
+    let bytes = call.bytes_written();
     let Some(ahead) = (rustix::fs::fstat(&file).map_or(size, |it| it.st_size as u64)).checked_sub(offset)
     else {
         return Some(false);
