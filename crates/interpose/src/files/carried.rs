@@ -13,7 +13,7 @@ use crate::Session;
 use crate::session::Question;
 use regrow_shm::{Board, fd};
 use regrow_sys::paths::{moved, parent, show};
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Edited, Op, Syscall, borrow};
 use regrow_undo::identity::FileId;
 use regrow_undo::own_disks::{Author, Change, Standing, plain_name};
 use rustix::fs::{self, CWD, Mode, OFlags};
@@ -127,9 +127,9 @@ impl Carried {
 
     /// `call` has changed the file's length or attributes.
     pub fn note_edit(&mut self, file: &Location, call: Syscall) {
-        match call.number {
-            libc::SYS_truncate | libc::SYS_ftruncate => {
-                self.change(file, call.args[1] as u64).into_iter().for_each(|it| it.truncate(call.args[1]))
+        match call.op() {
+            Op::Edit(_, Edited::Length(len)) => {
+                self.change(file, len).into_iter().for_each(|it| it.truncate(len as usize))
             }
             _ => self.forget(&file.path),
         }

@@ -5,7 +5,7 @@ use super::kernel_locks::*;
 use super::location::Location;
 use super::lock_holders::{self, PATIENCE, STILL_HELD, Vigil};
 use super::lock_records::Strength;
-use libc::{EINTR, F_GETLK, F_OFD_GETLK, SYS_fcntl};
+use libc::EINTR;
 use regrow_shm::{Board, clock};
 use regrow_sys::{Op, Returned, Syscall, borrow, failure, halt_by};
 use std::os::fd::BorrowedFd;
@@ -34,7 +34,7 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
             && own().is_none()
             && vigil.asks_again(lock_holders::is_replaced_one_alive(&log) == Ok(true))
     };
-    if call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK) {
+    if matches!(call.op(), Op::Lock { is_query: true, .. }) {
         loop {
             let recorded = log.obstacle(key, &wanted).unwrap_or_default();
             let look = || lock_holders::query(&log, fd, key, &wanted, recorded.as_ref()).ok();

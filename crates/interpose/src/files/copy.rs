@@ -3,45 +3,23 @@
 use super::ask::Asked;
 use super::table::is_listed;
 use super::turns::{self, Ask};
-use crate::route::{Routed, route};
+use crate::route::make;
 use crate::session::Question;
 use libc::*;
-use regrow_sys::{Filled, Returned, Syscall, borrow, failure};
+use regrow_sys::{End, Filled, Returned, Syscall, borrow, failure};
 
 /// What a pipe holds.
 const PIECE: usize = 64 << 10;
 
-/// One end of the copy: a descriptor, and the argument that may point to an offset in it.
-#[derive(Clone, Copy)]
-struct End {
-    fd: i32,
-    offset: Option<usize>,
+/// Reads or writes at one `end` of the copy. `numbers` are the calls without an offset and with one. `ahead` is added to the offset.
+fn transfer(call: Syscall, end: End, numbers: [i64; 2], bytes: &mut [u8], ahead: usize) -> Returned {
+    let (at, start) = (end.at(call), bytes.as_mut_ptr() as usize);
+    let args = [end.fd as usize, start, bytes.len(), (at.unwrap_or(0) as usize).wrapping_add(ahead), 0, 0];
+    make(Syscall { number: numbers[usize::from(at.is_some())], args })
 }
 
-impl End {
-    fn at(self, call: Syscall) -> Option<i64> {
-        call.input(self.offset?)
-    }
-
-    /// `numbers` are the calls without an offset and with one. `ahead` is added to the offset.
-    fn transfer(self, call: Syscall, numbers: [i64; 2], bytes: &mut [u8], ahead: usize) -> Returned {
-        let (at, start) = (self.at(call), bytes.as_mut_ptr() as usize);
-        let args =
-            [self.fd as usize, start, bytes.len(), (at.unwrap_or(0) as usize).wrapping_add(ahead), 0, 0];
-        as_program(Syscall { number: numbers[usize::from(at.is_some())], args })
-    }
-}
-
-fn as_program(call: Syscall) -> Returned {
-    if let Routed::Answered(result) = route(call, 0) { result } else { call.execute() }
-}
-
-pub fn copy(call: Syscall) -> Option<Returned> {
-    let end = |fd, offset| End { fd: call.int(fd), offset };
-    let (from, to, len_at) = match call.number {
-        SYS_sendfile => (end(1, Some(2)), end(0, None), 3),
-        _ => (end(0, Some(1)), end(2, Some(3)), 4),
-    };
+/// `len_at` is the argument that has the length.
+pub fn copy(call: Syscall, from: End, to: End, len_at: usize) -> Option<Returned> {
     let (len, are_files) = (call.args[len_at].min(i32::MAX as usize), is_listed(from.fd) && is_listed(to.fd));
     let (refusal, len) = turns::enter(Ask::Descriptor(call.int(0)), |session| {
         // Asked to copy nothing, the kernel still says whether it would, except in a `splice`.
@@ -60,26 +38,23 @@ pub fn copy(call: Syscall) -> Option<Returned> {
     }
     if call.number == SYS_splice && call.args[5] as u32 & SPLICE_F_NONBLOCK != 0 && !is_listed(from.fd) {
         let mut source = pollfd { fd: from.fd, events: POLLIN, revents: 0 };
-        if as_program(Syscall { number: SYS_poll, args: [&raw mut source as usize, 1, 0, 0, 0, 0] }) == 0 {
+        if make(Syscall { number: SYS_poll, args: [&raw mut source as usize, 1, 0, 0, 0, 0] }) == 0 {
             return Some(failure(EAGAIN));
         }
     }
     let (mut piece, mut done) = (vec![0; len.min(PIECE)], 0);
     let last = loop {
         let wanted = piece.len().min(len - done);
-        let read = from.transfer(call, [SYS_read, SYS_pread64], &mut piece[..wanted], done);
+        let read = transfer(call, from, [SYS_read, SYS_pread64], &mut piece[..wanted], done);
         let (mut left, mut written) = (&mut piece[..read.max(0) as usize], 0);
         while !left.is_empty() && written >= 0 {
-            written = to.transfer(call, [SYS_write, SYS_pwrite64], left, done);
+            written = transfer(call, to, [SYS_write, SYS_pwrite64], left, done);
             done += written.max(0) as usize;
             left = &mut left[written.max(0) as usize..];
         }
         if !left.is_empty() && from.at(call).is_none() {
             let back = left.len().wrapping_neg();
-            as_program(Syscall {
-                number: SYS_lseek,
-                args: [from.fd as usize, back, SEEK_CUR as usize, 0, 0, 0],
-            });
+            make(Syscall { number: SYS_lseek, args: [from.fd as usize, back, SEEK_CUR as usize, 0, 0, 0] });
         }
         // A pipe might not give or take more until the program has seen to its other end.
         if read < wanted as i64 || written < 0 || done == len || !are_files && call.number == SYS_splice {
@@ -87,7 +62,7 @@ pub fn copy(call: Syscall) -> Option<Returned> {
         }
     };
     for end in [from, to] {
-        end.offset.zip(end.at(call)).into_iter().for_each(|(index, at)| call.output(index, at + done as i64));
+        end.offset.zip(end.at(call)).into_iter().for_each(|(index, at)| call.output(index, at + done as u64));
     }
     Some(if done > 0 { done as i64 } else { last })
 }
@@ -106,7 +81,7 @@ fn room_in_pipe(fd: i32) -> Option<usize> {
 fn further_refusal(call: Syscall, from: End, to: End, len: usize) -> (Returned, Option<usize>) {
     let look = |end: End| {
         let file = (end.fd >= 0).then(|| borrow(end.fd))?;
-        let start = end.at(call).unwrap_or_else(|| rustix::fs::tell(file).unwrap_or(0) as i64);
+        let start = end.at(call).unwrap_or_else(|| rustix::fs::tell(file).unwrap_or(0)) as i64;
         Some((rustix::fs::fstat(file).ok()?, rustix::fs::fcntl_getfl(file).ok()?.bits() as i32, start))
     };
     let (Some((source, source_flags, read_at)), Some((target, target_flags, written_at))) =

@@ -11,7 +11,7 @@ use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::fd;
 use regrow_sys::limits::{lift_if_tight, lift_limits};
-use regrow_sys::{Filled, Returned, Syscall, borrow, buffer, failure};
+use regrow_sys::{Edited, Filled, Look, Op, Returned, Syscall, Target, Transfer, borrow, buffer, failure};
 use rustix::io::{Errno, FdFlags};
 use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
@@ -35,50 +35,41 @@ pub fn is_unrecorded(fd: RawFd) -> bool {
 }
 
 pub fn concerns_us(call: Syscall) -> bool {
-    let listed = |index| is_listed(call.int(index));
-    match call.number {
-        SYS_close_range | SYS_getcwd | SYS_fchdir => true,
-        SYS_close => listed(0) || is_reserved(call.int(0)),
-        SYS_mmap => call.int(3) & MAP_ANONYMOUS == 0 && listed(4),
-        SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => true,
-        SYS_sendfile if is_copied_to_logs(call.int(0)) => true,
-        SYS_splice if is_copied_to_logs(call.int(2)) => true,
-        SYS_dup2 | SYS_dup3 | SYS_sendfile => listed(0) || listed(1),
-        SYS_copy_file_range | SYS_splice => listed(0) || listed(2),
-        _ => listed(0),
+    match call.op() {
+        Op::CloseRange | Op::WorkingDirectory | Op::Enter(_) => true,
+        Op::Close(fd) => !is_unrecorded(fd),
+        Op::Duplicate { onto: Some(onto), .. } if !is_unrecorded(onto) => true,
+        Op::Copy { to, .. } if call.number != SYS_copy_file_range && is_copied_to_logs(to.fd) => true,
+        op => op.descriptors().any(is_listed),
     }
 }
 
 pub fn on_descriptor(call: Syscall) -> Option<Returned> {
-    let fd = call.int(0);
-    let has_offset = matches!(call.number, SYS_pread64 | SYS_preadv | SYS_pwrite64 | SYS_pwritev)
-        || matches!(call.number, SYS_preadv2 | SYS_pwritev2) && call.args[3] as i64 != -1;
-    let at = has_offset.then_some(call.args[3] as u64);
-    let flags = if matches!(call.number, SYS_preadv2 | SYS_pwritev2) { call.int(5) } else { 0 };
-    match call.number {
-        _ if at.is_some_and(|at| at > i64::MAX as u64) => Some(failure(EINVAL)),
-        _ if flags & !KNOWN_FLAGS != 0 => refuse("a flag of `preadv2` or `pwritev2`", Errno::OPNOTSUPP),
-        _ if flags & RWF_APPEND != 0 && flags & RWF_NOAPPEND != 0 => Some(failure(EINVAL)),
-        _ if let Some(errno) = call.flaw_of_buffers() => Some(failure(errno)),
+    match call.op() {
+        Op::Read(transfer) | Op::Write(transfer) if let Some(refusal) = refusal(call, transfer) => {
+            Some(refusal)
+        }
         // SAFETY: the kernel would fill this buffer.
-        SYS_read | SYS_pread64 => read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
-        // SAFETY: the kernel would read this buffer, and nothing else is done to it.
-        SYS_write | SYS_pwrite64 => write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at, 0),
-        SYS_readv | SYS_preadv | SYS_preadv2 => {
+        Op::Read(Transfer { fd, at, is_vector: false, .. }) => {
+            read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at)
+        }
+        Op::Read(Transfer { fd, at, .. }) => {
             let mut whole = vec![0; call.total()];
             let result = read(fd, &mut whole, at)?;
             let mut rest = &whole[..result.max(0) as usize];
-            for part in call.parts() {
-                let (now, later) = rest.split_at(part.len().min(rest.len()));
-                part[..now.len()].copy_from_slice(now);
-                rest = later;
-            }
+            call.parts().for_each(|part| _ = std::io::Read::read(&mut rest, part));
             Some(result)
         }
-        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &call.bytes_written(), at, flags),
-        SYS_sendfile | SYS_copy_file_range | SYS_splice => copy::copy(call),
-        SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX) => None,
-        SYS_ioctl if call.args[1] as u64 == FIONBIO => {
+        // SAFETY: the kernel would read this buffer, and nothing else is done to it.
+        Op::Write(Transfer { fd, at, is_vector: false, .. }) => {
+            write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at, 0)
+        }
+        Op::Write(Transfer { fd, at, flags, .. }) => write(fd, &call.bytes_written(), at, flags),
+        Op::Copy { from, to, len } => copy::copy(call, from, to, len),
+        Op::Request { request: FIOCLEX | FIONCLEX, .. } | Op::Control { command: F_GETFD | F_SETFD, .. } => {
+            None
+        }
+        Op::Request { fd, request: FIONBIO } => {
             let wanted = if call.input::<c_int>(2)? == 0 { 0 } else { O_NONBLOCK };
             with_file(fd, |session| {
                 let flags = session.outside.files.table[fd].found.flags & !O_NONBLOCK | wanted;
@@ -86,49 +77,53 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
                 session.use_descriptor(Syscall { number: SYS_fcntl, args })
             })
         }
+        Op::Request { fd, request: FIONREAD } => with_file(fd, |session| session.use_descriptor(call)),
         // A file is no terminal.
-        SYS_ioctl if call.args[1] as u64 != FIONREAD && call.int(1) >> 8 & 0xff == b'T'.into() => {
-            Some(failure(ENOTTY))
-        }
-        SYS_ioctl if call.args[1] as u64 != FIONREAD => refuse("`ioctl` on a file", Errno::NOTTY),
-        SYS_fcntl if matches!(call.int(1), F_SETLEASE | F_NOTIFY) => {
+        Op::Request { request, .. } if request >> 8 & 0xff == b'T'.into() => Some(failure(ENOTTY)),
+        Op::Request { .. } => refuse("`ioctl` on a file", Errno::NOTTY),
+        Op::Control { command: F_SETLEASE | F_NOTIFY, .. } => {
             refuse("`F_SETLEASE` and `F_NOTIFY`", Errno::INVAL)
         }
-        SYS_flock => locks::lock(call),
-        SYS_fcntl if matches!(call.int(1), F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => {
-            locks::lock(call)
-        }
-        SYS_fcntl if matches!(call.int(1), F_GETFD | F_SETFD) => None,
-        SYS_fadvise64 | SYS_readahead | SYS_sync_file_range => {
+        Op::Lock { is_query: false, .. } => locks::lock(call),
+        Op::Advise(_) => {
             call.execute();
             Some(0)
         }
-        SYS_close if !is_listed(fd) => Some(failure(EBADF)),
-        SYS_getcwd if !threads::is_recorded_thread() => None,
-        SYS_getcwd => turns::enter(Ask::Descriptor(AT_FDCWD), |session| {
+        Op::Close(fd) if !is_listed(fd) => Some(failure(EBADF)),
+        Op::WorkingDirectory if !threads::is_recorded_thread() => None,
+        Op::WorkingDirectory => turns::enter(Ask::Descriptor(AT_FDCWD), |session| {
             session.ask(call, Asked::of(Question::about(call.number, 0), AT_FDCWD), Filled::Counted(0))
         }),
-        SYS_close_range => threads::enter(Patience::Endless, |session| session.close_range(call)),
-        SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => {
+        Op::CloseRange => threads::enter(Patience::Endless, |session| session.close_range(call)),
+        Op::Duplicate { onto: Some(onto), .. } if is_reserved(onto) => {
             refuse("`dup2` onto one of Regrow's descriptors (959 to 1009, 1020 and 1021)", Errno::BADF)
         }
-        SYS_dup | SYS_dup2 | SYS_dup3 => turns::enter(Ask::Descriptor(fd), |session| session.duplicate(call)),
-        SYS_fchdir => turns::enter(Ask::Descriptor(fd), |session| {
+        Op::Duplicate { fd, .. } if call.number != SYS_fcntl => {
+            turns::enter(Ask::Descriptor(fd), |session| session.duplicate(call))
+        }
+        Op::Enter(Target::Open(fd)) => turns::enter(Ask::Descriptor(fd), |session| {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
-        SYS_mmap => with_file(call.int(4), |session| {
-            session.drop_mapped_pages(
-                borrow(call.int(4)),
-                &session.outside.files.table[call.int(4)].found.clone(),
-            );
+        Op::Map { fd: Some(fd), .. } => with_file(fd, |session| {
+            session.drop_mapped_pages(borrow(fd), &session.outside.files.table[fd].found.clone());
             let files = &mut session.outside.files;
-            files.remade.reads.note_mapping(files.table[call.int(4)].found.at.id);
+            files.remade.reads.note_mapping(files.table[fd].found.at.id);
             session.map(call)
         }),
-        SYS_lseek => {
+        Op::Seek { fd, .. } => {
             Some(transfer(fd, |session| session.use_descriptor(call))?.unwrap_or_else(|error| error))
         }
-        _ => with_file(fd, |session| session.use_descriptor(call)),
+        _ => with_file(call.int(0), |session| session.use_descriptor(call)),
+    }
+}
+
+/// The error for a read or a write that is not to be made.
+fn refusal(call: Syscall, Transfer { at, flags, .. }: Transfer) -> Option<Returned> {
+    match () {
+        _ if at.is_some_and(|at| at > i64::MAX as u64) => Some(failure(EINVAL)),
+        _ if flags & !KNOWN_FLAGS != 0 => refuse("a flag of `preadv2` or `pwritev2`", Errno::OPNOTSUPP),
+        _ if flags & RWF_APPEND != 0 && flags & RWF_NOAPPEND != 0 => Some(failure(EINVAL)),
+        _ => call.flaw_of_buffers().map(failure),
     }
 }
 
@@ -222,15 +217,15 @@ impl Session<'_> {
             _ => Vec::new(),
         };
         let asked = Asked::of(Question::new(call.number | i64::from(fd) << 10, &change), fd);
-        match (call.number, call.int(1)) {
-            (SYS_close, _) => {
+        match call.op() {
+            Op::Close(_) => {
                 self.close(fd);
                 call.execute().max(0)
             }
-            (SYS_fcntl, F_DUPFD | F_DUPFD_CLOEXEC) => self.duplicate(call),
-            (SYS_fstat, _) => self.ask(call, asked, Filled::Whole(1, size_of::<stat>())),
-            (SYS_fcntl, F_GETFL) => self.outside.files.table[fd].found.flags.into(),
-            (SYS_fcntl, F_SETFL) => {
+            Op::Duplicate { .. } => self.duplicate(call),
+            Op::Look { at: Look::Status, filled, .. } => self.ask(call, asked, filled),
+            Op::Control { command: F_GETFL, .. } => self.outside.files.table[fd].found.flags.into(),
+            Op::Control { command: F_SETFL, .. } => {
                 self.settle();
                 let result =
                     self.ask(call.with(2, call.args[2] & !O_DIRECT as usize), asked, Filled::Whole(0, 0));
@@ -242,8 +237,8 @@ impl Session<'_> {
                 }
                 result
             }
-            (SYS_fcntl, F_GETLK | F_OFD_GETLK) => self.test_lock(call, asked),
-            (SYS_lseek, _) if self.is_scratch(Some(fd)) && !self.is_private_scratch(fd) => {
+            Op::Lock { .. } => self.test_lock(call, asked),
+            Op::Seek { .. } if self.is_scratch(Some(fd)) && !self.is_private_scratch(fd) => {
                 self.ask(call, asked, Filled::Whole(0, 0))
             }
             _ if self.outside.files.table[fd].state == State::Scratch => {
@@ -251,18 +246,16 @@ impl Session<'_> {
                 self.halt_if_outage(fd, result);
                 result
             }
-            (SYS_ioctl, _) => self.ask(call, asked, Filled::Whole(2, size_of::<c_int>())),
-            (SYS_fstatfs, _) => self.ask(call, asked, Filled::Whole(1, size_of::<statfs>())),
-            (SYS_flistxattr, _) => self.ask(call, asked, Filled::Counted(1)),
-            (SYS_fgetxattr, _) => self.ask(call, asked, Filled::Counted(2)),
-            (SYS_getdents64, _) => self.list_directory(call, asked),
-            (SYS_lseek, _) => self.seek(call, asked),
-            (SYS_fsync | SYS_fdatasync, _) => {
+            Op::Request { .. } => self.ask(call, asked, Filled::Whole(2, size_of::<c_int>())),
+            Op::Look { filled, .. } => self.ask(call, asked, filled),
+            Op::List(_) => self.list_directory(call, asked),
+            Op::Seek { .. } => self.seek(call, asked),
+            Op::Sync(_) => {
                 self.settle();
                 self.ask(call, asked, Filled::Whole(0, 0))
             }
-            (SYS_fcntl, _) => self.ask(call, asked, Filled::Whole(0, 0)),
-            (SYS_ftruncate | SYS_fallocate, _)
+            Op::Control { .. } => self.ask(call, asked, Filled::Whole(0, 0)),
+            Op::Edit(_, Edited::Length(_) | Edited::Space { .. })
                 if self.outside.files.table[fd].is_copy && self.outside.files.table[fd].is_writable() =>
             {
                 self.halt_for_copy(fd)
@@ -275,8 +268,11 @@ impl Session<'_> {
     pub(super) fn duplicate(&mut self, call: Syscall) -> Returned {
         let original = call.int(0);
         let is_valid = original >= 0 && rustix::io::fcntl_getfd(borrow(original)).is_ok();
-        if matches!(call.number, SYS_dup2 | SYS_dup3) && is_valid && call.int(1) != original {
-            self.close(call.int(1));
+        if let Op::Duplicate { onto: Some(onto), .. } = call.op()
+            && is_valid
+            && onto != original
+        {
+            self.close(onto);
         }
         let copy = call.execute();
         if copy >= 0 && copy != original.into() && is_listed(original) {

@@ -12,7 +12,7 @@ use crate::undoing::{complaint, others};
 use crate::{Session, children};
 use libc::*;
 use regrow_shm::{Board, fd};
-use regrow_sys::{Returned, Syscall, borrow, halt_by};
+use regrow_sys::{Edited, Look, Op, Returned, Syscall, Transfer, borrow, halt_by};
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -40,20 +40,21 @@ fn holder(rank: u32, reports: u64) -> String {
 
 /// Whether a capture makes up for the lack of a record of this call. `None` if none is needed.
 fn is_transient(call: Syscall) -> Option<bool> {
-    match (call.number, call.place()) {
-        (_, Some(place)) => paths::is_recorded_change(call, place).then_some(call.number != SYS_chdir),
-        (SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork, _) => children::is_unannounced(call).then_some(false),
-        (SYS_write | SYS_writev, _) if children::pipes::is_copied_to_logs(call.int(0)) => Some(false),
+    match call.op() {
+        op if let Some(place) = op.place() => {
+            paths::is_recorded_change(call, place).then_some(!matches!(op, Op::Enter(_)))
+        }
+        Op::Start => children::is_unannounced(call).then_some(false),
+        Op::Write(Transfer { fd, at: None, .. }) if children::pipes::is_copied_to_logs(fd) => Some(false),
         _ if children::pipes::is_vector_for_logs(call) => Some(false),
-        _ if !call.op().takes_descriptor() || !concerns_us(call) => None,
-        (SYS_ioctl, _) => call.changed_descriptor().map(|_| true),
-        (SYS_getcwd | SYS_fstat | SYS_fstatfs | SYS_pread64 | SYS_preadv, _) => None,
+        op if !op.takes_descriptor() || !concerns_us(call) => None,
+        Op::Request { .. } => call.changed_descriptor().map(|_| true),
+        Op::Read(_) if call.number == SYS_preadv2 => Some(false),
+        Op::Read(Transfer { at: Some(_), .. }) | Op::Look { at: Look::Status | Look::FileSystem, .. } => None,
+        Op::WorkingDirectory | Op::Sync(_) | Op::Control { command: F_GETFD | F_SETFD | F_GETFL, .. } => None,
         // A reserved number is none of the program's. A restore's own files get those if the program has all that are lower.
-        (SYS_close, _) if !is_listed(call.int(0)) => None,
-        (SYS_fsync | SYS_fdatasync, _) => None,
-        (SYS_fcntl, _) if matches!(call.int(1), F_GETFD | F_SETFD | F_GETFL) => None,
-        (SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate, _) => Some(true),
-        (SYS_read | SYS_readv | SYS_lseek, _) => Some(true),
+        Op::Close(fd) if !is_listed(fd) => None,
+        Op::Read(_) | Op::Write(_) | Op::Seek { .. } | Op::Edit(_, Edited::Length(_)) => Some(true),
         _ => Some(false),
     }
 }

@@ -10,7 +10,9 @@ use regrow_shm::{Board, clock};
 use regrow_sys::paths::{parent, show};
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Place, Returned, Syscall, at, borrow, buffer, failure, returned};
+use regrow_sys::{
+    Edited, Look, Op, Place, Returned, Syscall, Target, Transfer, at, borrow, failure, returned,
+};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
@@ -49,15 +51,15 @@ pub fn refresh_for(call: Syscall) -> Result<()> {
     for place in [first, call.second_place()].into_iter().flatten() {
         only_outage(refresh_at(at(place.directory), call.path(place.argument)))?;
     }
-    let refresh = || for_descriptor(call.int(0), |file| refresh_at(file, b""));
-    match call.number {
-        SYS_fstat | SYS_ftruncate | SYS_fallocate | SYS_getdents64 | SYS_fgetxattr | SYS_flistxattr => {
-            refresh()
-        }
-        SYS_lseek if call.int(2) >= SEEK_END => refresh(),
-        SYS_ioctl if call.args[1] as u64 == FIONREAD => refresh(),
-        _ => Ok(()),
-    }
+    let fd = match call.op() {
+        Op::Look { file: Target::Open(fd), at: Look::Status | Look::Attributes, .. }
+        | Op::Edit(Target::Open(fd), Edited::Length(_) | Edited::Space { .. })
+        | Op::List(fd)
+        | Op::Seek { fd, whence: SEEK_END.. }
+        | Op::Request { fd, request: FIONREAD } => fd,
+        _ => return Ok(()),
+    };
+    for_descriptor(fd, |file| refresh_at(file, b""))
 }
 
 /// There once the job has mapped the file for writing on this computer. A mapped page would be written back over a
@@ -74,24 +76,24 @@ fn is_stored_into(file: BorrowedFd) -> bool {
 
 /// Comes before each call by any process of the job.
 pub fn note_stores(call: Syscall) {
-    let file = borrow(call.int(4).max(0));
-    if call.number == SYS_mmap
+    if let Op::Map { fd: Some(fd @ 0..), flags } = call.op()
         && call.int(2) & PROT_WRITE != 0
-        && call.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED
+        && flags & MAP_SHARED != 0
+        && let file = borrow(fd)
         && is_regular(file) == Ok(true)
     {
         let _ = mark_of_stores(file)
             .and_then(|mark| rustix::fs::mknodat(CWD, mark, FileType::RegularFile, Mode::RUSR, 0));
         if let Ok(status) = rustix::fs::fstat(file) {
-            super::parted::note_mapping(&path_of(call.int(4)), status.st_ino);
+            super::parted::note_mapping(&path_of(fd), status.st_ino);
         }
     }
 }
 
 /// [`refresh_for`] a script or a child. No table follows its descriptors, so each is looked at whenever it is used.
 pub fn prepare_for_others(call: Syscall) -> Result<()> {
-    let transfer = |index| {
-        for_descriptor(call.int(index), |file| match bypass_cache(file)? {
+    let transfer = |fd| {
+        for_descriptor(fd, |file| match bypass_cache(file)? {
             false => Ok(()),
             true if is_stored_into(file) => {
                 drop_pages(file).and(fcntl_setfl(file, fcntl_getfl(file)? - OFlags::DIRECT))
@@ -100,14 +102,12 @@ pub fn prepare_for_others(call: Syscall) -> Result<()> {
             true => flush_stores(file),
         })
     };
-    match call.number {
-        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => transfer(0),
-        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 => transfer(0),
-        SYS_sendfile => transfer(0).and(transfer(1)),
-        SYS_copy_file_range | SYS_splice => transfer(0).and(transfer(2)),
+    match call.op() {
+        Op::Read(it) | Op::Write(it) => transfer(it.fd),
+        Op::Copy { from, to, .. } => transfer(from.fd).and(transfer(to.fd)),
         // The loader's mappings are of kept copies, which never change.
-        SYS_mmap if call.int(3) & (MAP_ANONYMOUS | MAP_DENYWRITE) == 0 => {
-            for_descriptor(call.int(4), drop_mapped_pages)
+        Op::Map { fd: Some(fd), flags } if flags & MAP_DENYWRITE == 0 => {
+            for_descriptor(fd, drop_mapped_pages)
         }
         _ => refresh_for(call),
     }
@@ -115,26 +115,17 @@ pub fn prepare_for_others(call: Syscall) -> Result<()> {
 
 /// Makes a call of a script's or a child's, if `O_DIRECT` would change what that does.
 pub fn answer_for_others(call: Syscall) -> Option<Returned> {
-    let is_vectored =
-        matches!(call.number, SYS_readv | SYS_preadv | SYS_preadv2) && call.args[2] <= UIO_MAXIOV as usize;
-    let is_read = (is_vectored || matches!(call.number, SYS_read | SYS_pread64))
-        && call.int(0) >= 0
-        && call.args[1] != 0;
-    if !is_read || is_regular(borrow(call.int(0))) != Ok(true) {
+    let Op::Read(Transfer { fd, is_vector, .. }) = call.op() else {
         return set_appending(call).or_else(|| open_undelegated(call));
-    }
-    let parts = match is_vectored {
-        true => Vec::from_iter(call.parts()),
-        // SAFETY: the kernel would fill this buffer.
-        false => vec![unsafe { buffer(call.args[1], call.args[2].min(i32::MAX as usize)) }],
     };
+    (fd >= 0 && call.flaw_of_buffers().is_none() && is_regular(borrow(fd)) == Ok(true)).then_some(())?;
     // The kernel may zero bytes beyond the count.
-    let mut own = vec![0; parts.iter().map(|it| it.len()).sum::<usize>().min(i32::MAX as usize)];
+    let mut own = vec![0; call.total().min(i32::MAX as usize)];
     let whole = [own.as_mut_ptr() as usize, own.len()];
-    let [start, len] = if is_vectored { [&raw const whole as usize, 1] } else { whole };
+    let [start, len] = if is_vector { [&raw const whole as usize, 1] } else { whole };
     let result = call.with(1, start).with(2, len).execute();
     let mut rest = &own[..result.max(0) as usize];
-    parts.into_iter().for_each(|part| _ = std::io::Read::read(&mut rest, part));
+    call.parts().for_each(|part| _ = std::io::Read::read(&mut rest, part));
     Some(result)
 }
 
@@ -152,9 +143,9 @@ fn open_undelegated(call: Syscall) -> Option<Returned> {
 /// Makes an `F_SETFL` that asks for `O_APPEND` and `O_DIRECT` on NFS, which the kernel would refuse. `fdopen` does so, since it
 /// passes on the flags that it finds.
 fn set_appending(call: Syscall) -> Option<Returned> {
-    let is_meant = call.number == SYS_fcntl && call.int(1) == F_SETFL && call.int(0) >= 0;
+    let Op::Control { fd: fd @ 0.., command: F_SETFL } = call.op() else { return None };
     let flags = OFlags::from_bits_retain(call.int(2) as u32);
-    let file = (is_meant && flags.contains(OFlags::APPEND | OFlags::DIRECT)).then(|| borrow(call.int(0)))?;
+    let file = flags.contains(OFlags::APPEND | OFlags::DIRECT).then(|| borrow(fd))?;
     is_regular(file).ok()?.then(|| returned(fcntl_setfl(file, flags - OFlags::DIRECT).map(|()| 0)))
 }
 
