@@ -49,8 +49,8 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         Op::Read(transfer) | Op::Write(transfer) if let Some(refusal) = refusal(call, transfer) => {
             Some(refusal)
         }
-        // SAFETY: the kernel would fill this buffer.
         Op::Read(Transfer { fd, at, is_vector: false, .. }) => {
+            // SAFETY: the kernel would fill this buffer.
             read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at)
         }
         Op::Read(Transfer { fd, at, .. }) => {
@@ -60,8 +60,8 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             call.parts().for_each(|part| _ = std::io::Read::read(&mut rest, part));
             Some(result)
         }
-        // SAFETY: the kernel would read this buffer, and nothing else is done to it.
         Op::Write(Transfer { fd, at, is_vector: false, .. }) => {
+            // SAFETY: the kernel would read this buffer, and nothing else is done to it.
             write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at, 0)
         }
         Op::Write(Transfer { fd, at, flags, .. }) => write(fd, &call.bytes_written(), at, flags),

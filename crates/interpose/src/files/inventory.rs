@@ -18,7 +18,7 @@ use regrow_shm::Board;
 use regrow_sys::paths::{MOST_LINKS, join, parent, show, start_of_last};
 use regrow_sys::process::{is_command, real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Op, Place, Syscall, at, borrow, halt_by};
+use regrow_sys::{Edited, End, Made, Op, Place, Syscall, Transfer, at, borrow, halt_by};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
@@ -141,48 +141,31 @@ fn may_elect_by_mkdir() -> bool {
         || is_command(&["mkdir"]) && line().split(|&byte| byte == 0).any(is_lenient))
 }
 
-fn is_rename(call: Syscall) -> bool {
-    matches!(call.number, SYS_rename | SYS_renameat | SYS_renameat2)
-}
-
-fn rename_flags(call: Syscall) -> u32 {
-    if call.number == SYS_renameat2 { call.args[4] as u32 } else { 0 }
-}
-
-fn removes_directory(call: Syscall) -> bool {
-    call.number == SYS_rmdir || call.number == SYS_unlinkat && call.int(2) & AT_REMOVEDIR != 0
-}
-
-fn makes_name(call: Syscall) -> bool {
-    matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat)
-}
-
 /// The names on which a call depends.
 fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
-    let read = |index: usize| vec![(path_of(call.int(index)), Use::Read)];
-    let place = match call.number {
-        SYS_getdents64 if !is_command(&["rm"]) => return vec![(path_of(call.int(0)), Use::List(1))],
-        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_copy_file_range | SYS_splice => {
-            return read(0);
+    let place = match call.op() {
+        Op::List(fd) if !is_command(&["rm"]) => return vec![(path_of(fd), Use::List(1))],
+        Op::Read(Transfer { fd, .. })
+        | Op::Copy { from: End { fd, .. }, .. }
+        | Op::Map { fd: Some(fd), .. } => {
+            return vec![(path_of(fd), Use::Read)];
         }
-        SYS_sendfile => return read(1),
-        SYS_mmap if call.int(3) & MAP_ANONYMOUS == 0 => return read(4),
-        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0, follows: true }),
-        _ => call.place(),
+        Op::Exec(place) => (call.number == SYS_execve).then_some(place),
+        op => op.place(),
     };
     let Some(place) = place.filter(|place| !call.path(place.argument).is_empty()) else { return Vec::new() };
-    let how = match (call.number, call.open_flags()) {
-        (_, Some(flags)) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Use::Find,
-        (_, Some(flags)) if flags & (O_CREAT | O_TRUNC) == O_CREAT | O_TRUNC => Use::Replace,
-        (_, Some(flags)) if flags & O_TRUNC != 0 => Use::Write,
-        (_, Some(flags)) if flags & (O_ACCMODE | O_APPEND) == O_WRONLY | O_APPEND => Use::Append,
-        (_, Some(flags)) if flags & O_ACCMODE == O_WRONLY => Use::Write,
-        (_, Some(flags)) if flags & (O_PATH | O_DIRECTORY) == 0 => Use::Read,
-        (SYS_truncate, _) => Use::Write,
-        _ if removes_directory(call) && !is_command(&["rm"]) => Use::DeleteIfEmpty,
-        (SYS_unlink | SYS_unlinkat | SYS_rmdir, _) => Use::Delete,
-        _ if is_rename(call) => Use::List(usize::MAX),
-        _ if makes_name(call) => Use::Find,
+    let how = match call.op() {
+        Op::Open { flags, .. } if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Use::Find,
+        Op::Open { flags, .. } if flags & (O_CREAT | O_TRUNC) == O_CREAT | O_TRUNC => Use::Replace,
+        Op::Open { flags, .. } if flags & O_TRUNC != 0 => Use::Write,
+        Op::Open { flags, .. } if flags & (O_ACCMODE | O_APPEND) == O_WRONLY | O_APPEND => Use::Append,
+        Op::Open { flags, .. } if flags & O_ACCMODE == O_WRONLY => Use::Write,
+        Op::Open { flags, .. } if flags & (O_PATH | O_DIRECTORY) == 0 => Use::Read,
+        Op::Edit(_, Edited::Length(_)) => Use::Write,
+        Op::Remove { flags, .. } if flags & AT_REMOVEDIR != 0 && !is_command(&["rm"]) => Use::DeleteIfEmpty,
+        Op::Remove { .. } => Use::Delete,
+        Op::Move { .. } => Use::List(usize::MAX),
+        Op::Make(_, Made::Directory { .. } | Made::SymbolicLink) | Op::Link { .. } => Use::Find,
         // These examine a name before they replace or delete it. To read or rename it halts them as any other.
         _ if is_command(&["rm"]) => Use::Delete,
         _ if is_command(&["cp", "mv"]) => Use::Find,
@@ -195,9 +178,9 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         uses[0].1 = if target.is_some() { Use::Read } else { how };
         uses.extend(target.map(|target| (target, how)));
     }
-    let second = match rename_flags(call) {
-        0 if is_rename(call) => Use::Replace,
-        RENAME_NOREPLACE => Use::Find,
+    let second = match call.op() {
+        Op::Move { flags: 0, .. } => Use::Replace,
+        Op::Move { flags: RENAME_NOREPLACE, .. } => Use::Find,
         _ => Use::List(usize::MAX),
     };
     uses.extend(call.second_place().map(|place| (named(call, place, false), second)));
@@ -298,60 +281,55 @@ fn is_vain_removal(is_for_directory: bool, path: &[u8]) -> bool {
 /// What a call that names a file is about to change. A change that is bound to fail must not be listed, since a name would
 /// pass for replaced or deleted.
 fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change)> {
-    let flags = call.open_flags();
-    let is_opening = flags.is_some_and(|it| it & (O_WRONLY | O_CREAT | O_TRUNC) != 0 && it & O_PATH == 0);
-    let is_attribute = matches!(
-        call.number,
-        SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_utime | SYS_utimes | SYS_utimensat
-    );
-    let is_edit = is_attribute || call.number == SYS_truncate;
-    let is_removal = matches!(call.number, SYS_unlink | SYS_unlinkat | SYS_rmdir);
-    if !(is_opening || is_edit || is_removal || makes_name(call) || is_rename(call))
-        || call.path(place.argument).is_empty()
-    {
-        return Vec::new();
-    }
-    let path = named(call, place, is_opening || is_edit);
+    let op = call.op();
+    let (is_in_place, is_attribute) = match op {
+        _ if call.path(place.argument).is_empty() => return Vec::new(),
+        Op::Open { flags, .. } if flags & (O_WRONLY | O_CREAT | O_TRUNC) != 0 && flags & O_PATH == 0 => {
+            (true, false)
+        }
+        Op::Edit(_, Edited::Owner { .. } | Edited::Attribute { .. }) => return Vec::new(),
+        Op::Edit(_, edited) if call.number != SYS_futimesat => (true, edited.is_attribute()),
+        Op::Make(_, Made::Node { .. }) => return Vec::new(),
+        Op::Make(..) | Op::Link { .. } | Op::Remove { .. } | Op::Move { .. } => (false, false),
+        _ => return Vec::new(),
+    };
+    let path = named(call, place, is_in_place);
     if !counts(&path) || !viewer.may_be_own(&path) {
         return Vec::new();
     }
     let status = |path: &[u8]| rustix::fs::lstat(path).ok();
     let kind = status(&path).map(|it| it.st_mode & S_IFMT);
-    let changed = if kind.is_some() && (is_opening || is_edit) { &path } else { parent(&path) };
+    let changed = if kind.is_some() && is_in_place { &path } else { parent(&path) };
     if !is_attribute && rustix::fs::access(changed, rustix::fs::Access::WRITE_OK).is_err() {
         return Vec::new();
     }
-    let change = match (flags, kind) {
-        (Some(flags), None) if flags & O_CREAT != 0 => Change::Made { is_new: true },
-        (Some(flags), Some(S_IFREG)) if flags & O_EXCL == 0 && flags & O_TRUNC != 0 => {
+    let change = match (op, kind) {
+        (Op::Open { flags, .. }, None) if flags & O_CREAT != 0 => Change::Made { is_new: true },
+        (Op::Open { flags, .. }, Some(S_IFREG)) if flags & (O_EXCL | O_TRUNC) == O_TRUNC => {
             Change::Made { is_new: false }
         }
         // Fortran opens its input to read and write, so such a file is listed when it is changed.
-        (Some(flags), Some(S_IFREG)) if flags & (O_EXCL | O_WRONLY) == O_WRONLY => Change::Written,
-        (None, Some(S_IFREG)) if call.number == SYS_truncate && call.args[1] == 0 => {
-            Change::Made { is_new: false }
+        (Op::Open { flags, .. }, Some(S_IFREG)) if flags & (O_EXCL | O_WRONLY) == O_WRONLY => Change::Written,
+        (Op::Edit(_, Edited::Length(0)), Some(S_IFREG)) => Change::Made { is_new: false },
+        (Op::Edit(..), Some(S_IFREG)) => Change::Written,
+        (Op::Make(_, Made::Directory { mode }), None | Some(S_IFDIR)) => Change::Directory {
+            mode: status(&path).map_or(mode, |it| it.st_mode & 0o7777),
+            is_new: kind.is_none(),
+        },
+        (Op::Link { from, .. }, None) => {
+            return vec![(named(call, from, true), Change::Linked), (path, Change::Made { is_new: true })];
         }
-        (None, Some(S_IFREG)) if is_edit => Change::Written,
-        (None, None | Some(S_IFDIR)) if matches!(call.number, SYS_mkdir | SYS_mkdirat) => {
-            let mode = status(&path).map_or(call.args[place.argument + 1] as u32, |it| it.st_mode & 0o7777);
-            Change::Directory { mode, is_new: kind.is_none() }
-        }
-        (None, None) if let Some(source) = call.second_place().filter(|_| makes_name(call)) => {
-            return vec![(named(call, source, true), Change::Linked), (path, Change::Made { is_new: true })];
-        }
-        (None, None) if makes_name(call) => Change::Made { is_new: true },
+        (Op::Make(..), None) => Change::Made { is_new: true },
         // A socket or a pipe holds nothing.
-        (None, Some(S_IFREG | S_IFDIR | S_IFLNK))
-            if is_removal && !is_vain_removal(removes_directory(call), &path) =>
+        (Op::Remove { flags, .. }, Some(S_IFREG | S_IFDIR | S_IFLNK))
+            if !is_vain_removal(flags & AT_REMOVEDIR != 0, &path) =>
         {
             Change::Removed
         }
-        (None, Some(S_IFREG | S_IFDIR | S_IFLNK))
-            if let Some(to) = call.second_place().filter(|_| is_rename(call)) =>
-        {
+        (Op::Move { to, flags, .. }, Some(S_IFREG | S_IFDIR | S_IFLNK)) => {
             let (to, device) =
                 (named(call, to, false), |path: &[u8]| status(parent(path)).map(|it| it.st_dev));
-            return match rename_flags(call) {
+            return match flags {
                 _ if device(&to) != device(&path) || to == path => Vec::new(),
                 // `mv` tries this before it moves into a directory.
                 RENAME_NOREPLACE if status(&to).is_some() => Vec::new(),
@@ -388,17 +366,14 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
     Ok(())
 }
 
-fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
-    if matches!(call.op(), Op::Exec(_)) || !crate::script::may_change(call) {
-        return;
-    }
-    for place in [place].into_iter().chain(call.second_place()) {
+fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall) {
+    for place in call.places().filter(|_| crate::script::may_change(call)) {
         let path = match call.path(place.argument) {
             [] => path_of(place.directory),
             _ => named(call, place, false),
         };
         let kind = rustix::fs::lstat(&path[..]).map(|it| it.st_mode & S_IFMT);
-        unsynced::note(board, &path, is_rename(call) && kind == Ok(S_IFDIR));
+        unsynced::note(board, &path, matches!(call.op(), Op::Move { .. }) && kind == Ok(S_IFDIR));
         if kind == Ok(S_IFLNK) {
             unsynced::note(board, &named(call, place, true), false);
         }
@@ -409,7 +384,7 @@ fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
 pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result<()> {
     match call.place().filter(|_| board.lists_own_disks()) {
         Some(place) => {
-            note_unsynced(board, call, place);
+            note_unsynced(board, call);
             // This is not listed, and may open a later file that has the name and the number of one that is.
             if call.open_flags().is_some_and(|flags| flags & O_ACCMODE == O_RDWR) {
                 LISTED.iter().for_each(|it| it.store(0, Relaxed));

@@ -75,7 +75,7 @@ pub fn check_of_directory(
 
 /// Comes before a change by a rank or a child. No file loses its name until every rank of a resumed job has opened its own.
 pub fn await_resumed_ranks(board: &Board<BorrowedFd>, call: Syscall) {
-    if [SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number) {
+    if call.removes_name() && call.number != libc::SYS_rmdir {
         await_all_ranks_once(board);
     }
 }

@@ -223,20 +223,16 @@ fn name_of_gaps(rank: u32) -> Vec<u8> {
 
 /// The files that a call opens or changes, by their names or by its descriptor.
 fn named_by(call: Syscall) -> Vec<OwnedFd> {
-    use libc::{SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
-    let Some(first) = call.place() else {
+    if call.place().is_none() {
         return Vec::from_iter(reopen(call.int(0), OFlags::PATH));
-    };
+    }
     let mut flags = OFlags::PATH | OFlags::CLOEXEC;
-    flags.set(
-        OFlags::NOFOLLOW,
-        [SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number),
-    );
+    flags.set(OFlags::NOFOLLOW, call.removes_name() && call.number != libc::SYS_rmdir);
     let open = |place: Place| match call.path(place.argument) {
         [] => reopen(place.directory, OFlags::PATH).ok(),
         path => rustix::fs::openat(at(place.directory), path, flags, Mode::empty()).ok(),
     };
-    [first].into_iter().chain(call.second_place()).filter_map(open).collect()
+    call.places().filter_map(open).collect()
 }
 
 /// Comes before each call by a child or a script.

@@ -6,7 +6,7 @@ use super::names::Name;
 use libc::*;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::start_of_last;
-use regrow_sys::{Returned, Syscall, failure};
+use regrow_sys::{Edited, Op, Place, Returned, Syscall, Target, failure};
 use regrow_undo::identity::FileId;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 
@@ -20,32 +20,6 @@ pub struct Pinned {
     _file: Option<(OwnedFd, Vec<u8>)>,
     /// Why a directory could not be opened. The call has no descriptor for it, and so is sure to fail.
     pub failure: Option<Returned>,
-}
-
-/// The form of the call in which a directory comes before each path, and the arguments whose names it changes.
-fn with_directories(call: Syscall) -> Option<(Syscall, &'static [usize])> {
-    let (place, here, [a, b, c, ..]) = (call.place()?, AT_FDCWD as usize, call.args);
-    let form = |number, [a, b, c, d]: [usize; 4]| Syscall { number, args: [a, b, c, d, 0, 0] };
-    let flags = call.open_flags();
-    if flags.is_some_and(|flags| flags & O_CREAT == 0 || call.path(place.argument) == b"/dev/null") {
-        return None;
-    }
-    Some(match call.number {
-        SYS_open => (form(SYS_openat, [here, a, b, c]), &[1]),
-        SYS_creat => (form(SYS_openat, [here, a, flags? as usize, b]), &[1]),
-        SYS_mkdir => (form(SYS_mkdirat, [here, a, b, 0]), &[1]),
-        SYS_mknod => (form(SYS_mknodat, [here, a, b, c]), &[1]),
-        SYS_unlink => (form(SYS_unlinkat, [here, a, 0, 0]), &[1]),
-        SYS_rmdir => (form(SYS_unlinkat, [here, a, AT_REMOVEDIR as usize, 0]), &[1]),
-        SYS_symlink => (form(SYS_symlinkat, [a, here, b, 0]), &[2]),
-        SYS_link => (form(SYS_linkat, [here, a, here, b]), &[3]),
-        SYS_rename => (form(SYS_renameat, [here, a, here, b]), &[1, 3]),
-        SYS_openat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat => (call, &[1]),
-        SYS_symlinkat => (call, &[2]),
-        SYS_linkat => (call, &[3]),
-        SYS_renameat | SYS_renameat2 => (call, &[1, 3]),
-        _ => return None,
-    })
 }
 
 fn pin(from: usize, path: &[u8], flags: i32) -> Result<OwnedFd, Returned> {
@@ -63,10 +37,20 @@ fn pin(from: usize, path: &[u8], flags: i32) -> Result<OwnedFd, Returned> {
 impl Pinned {
     /// `None` if the call cannot change a name.
     pub fn of(call: Syscall) -> Option<Pinned> {
-        let (call, arguments) = with_directories(call)?;
+        let call = call.with_directories();
+        let places = match call.op() {
+            Op::Open { place, flags, .. }
+                if flags & O_CREAT != 0 && call.path(place.argument) != b"/dev/null" =>
+            {
+                [Some(place), None]
+            }
+            Op::Make(place, _) | Op::Link { to: place, .. } | Op::Remove { place, .. } => [Some(place), None],
+            Op::Move { from, to, .. } => [Some(from), Some(to)],
+            _ => return None,
+        };
         let _lifted = lift_limits();
         let mut pinned = Pinned { call, directories: Vec::new(), _file: None, failure: None };
-        for &argument in arguments {
+        for Place { argument, .. } in places.into_iter().flatten() {
             let path = Some(call.path(argument)).filter(|path| path.len() < PATH_MAX as usize)?;
             let above = &path[..start_of_last(path)];
             let fd = match pin(call.args[argument - 1], &[above, b"."].concat(), 0) {
@@ -82,15 +66,17 @@ impl Pinned {
         Some(pinned)
     }
 
-    /// `None` unless the call truncates a file that it names by a path.
+    /// `None` unless the call is an `openat` or a `truncate`.
     pub fn of_truncation(call: Syscall) -> Option<Result<Pinned, Returned>> {
-        let (from, argument, flags, call) = match call.number {
-            SYS_openat => (call.args[0], 1, call.int(2), call.with(2, call.args[2] & !O_NOFOLLOW as usize)),
-            SYS_truncate => (AT_FDCWD as usize, 0, 0, call),
+        let (Place { directory, argument, follows }, call) = match call.op() {
+            Op::Open { place, flags, .. } => {
+                (place, call.with(place.argument + 1, (flags & !O_NOFOLLOW) as usize))
+            }
+            Op::Edit(Target::Name(place), Edited::Length(_)) => (place, call),
             _ => return None,
         };
         let _lifted = lift_limits();
-        Some(pin(from, call.path(argument), flags & O_NOFOLLOW).map(|file| {
+        Some(pin(directory as usize, call.path(argument), if follows { 0 } else { O_NOFOLLOW }).map(|file| {
             let path = format!("/proc/thread-self/fd/{}\0", file.as_raw_fd()).into_bytes();
             let call = call.with(argument, path.as_ptr() as usize);
             Pinned { call, directories: Vec::new(), _file: Some((file, path)), failure: None }

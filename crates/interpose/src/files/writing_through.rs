@@ -79,11 +79,7 @@ pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let system =
         system_for(path, |path| crate::outage::others::look_before(call, || system_at(directory, path)));
     matches!(system, Ok(FUSE_SUPER_MAGIC | NFS_SUPER_MAGIC)).then_some(())?;
-    let call = match call.number {
-        SYS_creat => Syscall { number: SYS_open, ..call.with(2, call.args[1]) },
-        _ => call,
-    };
-    let call = call.with(place.argument + 1, flags as usize);
+    let call = call.with_directories().with(2, flags as usize);
     Some(crate::lease::change(board, call, call).unwrap_or_else(|| call.execute()))
 }
 

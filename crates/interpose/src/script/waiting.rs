@@ -9,7 +9,7 @@ use crate::files::ProcessLocks;
 use libc::*;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{real_pid, sleep, thread};
-use regrow_sys::{Returned, Syscall, end_incarnation, procfs};
+use regrow_sys::{Op, Returned, Syscall, end_incarnation, procfs};
 use rustix::process::{Pid, Signal};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -178,7 +178,7 @@ fn reaches_outside(call: Syscall) -> bool {
 
 fn has_effect(call: Syscall) -> bool {
     match call.number {
-        SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork | SYS_execve | SYS_exit_group => true,
+        _ if matches!(call.op(), Op::Start | Op::Exec(_) | Op::Exit) => true,
         SYS_write | SYS_writev if matches!(call.int(0), 1 | 2) => true,
         _ => super::changes::may_change(call),
     }

@@ -4,20 +4,22 @@ use super::{counts, named, viewer, with_lists};
 use crate::files::is_in_system;
 use regrow_shm::Board;
 use regrow_sys::process::is_command;
-use regrow_sys::{Syscall, at};
+use regrow_sys::{Made, Op, Syscall, at};
 use regrow_undo::own_disks::Lists;
 use std::ffi::CString;
 
 /// The call to make in the place of this one. `paths` keeps what that points to.
 #[inline(never)]
 pub fn with_aliases(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
-    let Some(first) = call.place() else { return call };
+    if call.place().is_none() {
+        return call;
+    }
     let board = Board::lent().or_else(Board::inherited);
     let Some(board) = board.filter(|it| it.ranks_here() != 0 && it.lists_own_disks()) else { return call };
-    for place in [first].into_iter().chain(call.second_place()) {
+    for place in call.places() {
         let given = call.path(place.argument);
         // `rm -r` means the names that it has found.
-        if matches!(call.number, libc::SYS_mkdir | libc::SYS_mkdirat)
+        if matches!(call.op(), Op::Make(_, Made::Directory { .. }))
             || matches!(given, [] | [.., b'/'])
             || is_in_system(given)
             || place.directory != libc::AT_FDCWD && is_command(&["rm"])

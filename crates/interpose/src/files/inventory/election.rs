@@ -8,7 +8,7 @@ use crate::files::claims::key;
 use regrow_shm::Board;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
-use regrow_sys::{Returned, Syscall, failure, halt_by};
+use regrow_sys::{Made, Op, Returned, Syscall, failure, halt_by};
 use regrow_undo::own_disks::{Change, Lists};
 use rustix::io::{Errno, Result};
 use std::os::fd::BorrowedFd;
@@ -26,7 +26,7 @@ pub struct Election {
 impl Election {
     /// `None` unless the call may be one, and some rank has been restarted.
     pub fn of(board: &Board<BorrowedFd>, call: Syscall) -> Option<Election> {
-        let is_mkdir = matches!(call.number, libc::SYS_mkdir | libc::SYS_mkdirat);
+        let is_mkdir = matches!(call.op(), Op::Make(_, Made::Directory { .. }));
         (is_mkdir && board.lists_own_disks() && board.ranks_here() != 0 && may_elect_by_mkdir())
             .then_some(())?;
         let viewer = viewer(board);

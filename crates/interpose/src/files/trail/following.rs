@@ -222,8 +222,7 @@ fn open_again(tape: &Tape, step: &Step, file: Location) -> Option<Returned> {
 
 /// Whether a write that was under way can be made again without changing any byte that it may have written.
 fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
-    let is_write =
-        matches!(call.number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev) || source(call).is_some();
+    let is_write = matches!(call.op(), Op::Write(_) | Op::Copy { .. });
     // An append has no range, and its bytes could be another process's.
     let (fd, range) = call.changed_bytes().filter(|it| is_write && !it.1.is_empty())?;
     let _lifted = lift_limits();
@@ -241,9 +240,9 @@ fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
     for at in (range.start..range.end.min(len)).step_by(PIECE as usize) {
         let (done, count) = (at - range.start, PIECE.min(range.end.min(len) - at));
         let wanted = match source(call) {
-            Some((from, pointer)) => read(
-                borrow(from),
-                call.input(pointer).or(rustix::fs::tell(borrow(from)).ok())? + done,
+            Some(from) => read(
+                borrow(from.fd),
+                from.at(call).or(rustix::fs::tell(borrow(from.fd)).ok())? + done,
                 count,
             )?,
             None => own.get(done as usize..(done + count) as usize)?.to_vec(),

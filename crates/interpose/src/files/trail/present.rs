@@ -7,10 +7,10 @@
 
 use super::step::is_followed_file;
 use libc::*;
-use regrow_sys::Syscall;
 use regrow_sys::paths::components;
 use regrow_sys::process::real_pid;
 use regrow_sys::procfs::path_of;
+use regrow_sys::{Op, Syscall};
 use std::os::fd::RawFd;
 
 const OF_MACHINE: &str = "cgroups cmdline cpuinfo devices driver filesystems meminfo mounts stat sys version";
@@ -57,15 +57,16 @@ pub fn asks_the_time_or_after_others(call: Syscall, is_own: impl Fn(i32) -> bool
 pub fn is_seen_by(call: Syscall) -> bool {
     let is_steady = |path: &[u8]| is_steady(path, real_pid(), is_followed_file);
     let is_own = |id| rustix::fs::stat(format!("/proc/self/task/{id}")).is_ok();
-    match (call.place(), call.number) {
-        (Some(place), _) => match call.path(place.argument) {
+    match call.op() {
+        op if let Some(place) = op.place() => match call.path(place.argument) {
             path if path.starts_with(b"/") => !is_steady(path),
             path => !is_steady(&[&path_of(place.directory)[..], b"/", path].concat()),
         },
-        (_, SYS_ioctl) => call.args[1] as u32 as Ioctl == FIONREAD && is_followed_file(call.int(0)),
-        (_, SYS_getdents64) if path_of(call.int(0)) == b"/proc" => true,
-        (_, SYS_close | SYS_close_range | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_mmap) => false,
-        _ if call.op().takes_descriptor() => call.int(0) >= 0 && !is_steady(&path_of(call.int(0))),
+        Op::Request { fd, request } => request == FIONREAD && is_followed_file(fd),
+        Op::List(fd) if path_of(fd) == b"/proc" => true,
+        Op::Close(_) | Op::CloseRange | Op::Duplicate { .. } | Op::Control { .. } | Op::Map { .. } => false,
+        Op::Lock { .. } if call.number == SYS_fcntl => false,
+        op if op.takes_descriptor() => call.int(0) >= 0 && !is_steady(&path_of(call.int(0))),
         _ => asks_the_time_or_after_others(call, is_own),
     }
 }

@@ -9,7 +9,7 @@ use crate::files::paths::origin;
 use libc::*;
 use regrow_sys::paths::{components, is_within, start_of_last};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Filled, Op, Place, Returned, Syscall, Transfer, at, borrow, buffer};
+use regrow_sys::{End, Filled, Op, Place, Returned, Syscall, Target, Transfer, at, borrow, buffer};
 use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, status_with_true_times, system_of};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -96,13 +96,9 @@ fn is_systems_file(fd: RawFd) -> bool {
     is_in_system(&path) && crate::script::is_a_file(&path)
 }
 
-/// The descriptor from which the call copies, and the argument that may point to an offset in that.
-pub fn source(call: Syscall) -> Option<(RawFd, usize)> {
-    match call.number {
-        SYS_sendfile => Some((call.int(1), 2)),
-        SYS_copy_file_range | SYS_splice => Some((call.int(0), 1)),
-        _ => None,
-    }
+/// That from which the call copies.
+pub fn source(call: Syscall) -> Option<End> {
+    if let Op::Copy { from, .. } = call.op() { Some(from) } else { None }
 }
 
 fn version(directory: RawFd, path: &[u8]) -> Key {
@@ -133,26 +129,28 @@ fn version(directory: RawFd, path: &[u8]) -> Key {
 /// The file that the call runs, maps or copies.
 fn used(call: &Syscall) -> Option<(RawFd, &[u8])> {
     let open = |fd| is_followed_file(fd).then_some((fd, &[][..]));
-    match call.number {
-        SYS_execve => leads_to_followed(*call, Place { directory: AT_FDCWD, argument: 0, follows: true })
-            .then(|| (AT_FDCWD, call.path(0))),
-        SYS_mmap if call.int(3) & (MAP_ANONYMOUS | MAP_DENYWRITE) == 0 => open(call.int(4)),
-        _ => open(source(*call)?.0),
+    match call.op() {
+        Op::Exec(place) if call.number == SYS_execve => {
+            leads_to_followed(*call, place).then(|| (place.directory, call.path(place.argument)))
+        }
+        Op::Map { fd: Some(fd), flags } if flags & MAP_DENYWRITE == 0 => open(fd),
+        Op::Copy { from, .. } => open(from.fd),
+        _ => None,
     }
 }
 
 fn is_look(call: Syscall) -> bool {
-    match (call.place(), call.number) {
-        (Some(place), _) => {
-            let is_look = call
-                .open_flags()
-                .map_or(matches!(call.op(), Op::Look { .. }), |it| it & (O_CREAT | O_TRUNC) == 0);
-            (is_look || call.number == SYS_chdir) && leads_to_followed(call, place)
+    match call.op() {
+        Op::Open { place, flags, .. } => flags & (O_CREAT | O_TRUNC) == 0 && leads_to_followed(call, place),
+        Op::Look { file: Target::Name(place), .. } | Op::Enter(Target::Name(place)) => {
+            leads_to_followed(call, place)
         }
-        (_, SYS_getcwd) => true,
-        (_, SYS_lseek) => call.int(2) >= SEEK_END && is_followed_file(call.int(0)),
-        (_, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 | SYS_fstat)
-        | (_, SYS_fgetxattr | SYS_flistxattr | SYS_flock | SYS_fstatfs) => is_followed_file(call.int(0)),
+        Op::WorkingDirectory => true,
+        Op::Read(Transfer { fd, .. })
+        | Op::Look { file: Target::Open(fd), .. }
+        | Op::List(fd)
+        | Op::Seek { fd, whence: SEEK_END.. } => is_followed_file(fd),
+        Op::Lock { fd, .. } => call.number == SYS_flock && is_followed_file(fd),
         _ => false,
     }
 }
@@ -223,7 +221,7 @@ impl Step {
         let mut words = vec![call.number as u64];
         let change = || {
             details(call)
-                .filter(|_| source(call).is_none_or(|it| is_followed_file(it.0) || is_systems_file(it.0)))
+                .filter(|_| source(call).is_none_or(|it| is_followed_file(it.fd) || is_systems_file(it.fd)))
         };
         let is_opening = call.open_flags().is_some_and(|it| it & (O_CREAT | O_TRUNC) == 0);
         let kind = if is_look(call) {
@@ -251,7 +249,7 @@ impl Step {
             words.extend(
                 numbers.iter().map(|&it| call.args[it] as u64).chain(bytes.iter().map(|it| xxh3_64(it))),
             );
-            words.extend(source(call).map(|it| version(it.0, b"")).into_iter().chain([disk.into()]));
+            words.extend(source(call).map(|it| version(it.fd, b"")).into_iter().chain([disk.into()]));
             words.extend(call.changed_bytes().map(|it| it.1.start));
             Kind::Change
         } else {
@@ -267,7 +265,7 @@ impl Step {
         if call.place().is_none() {
             let first = if call.number == SYS_getcwd { AT_FDCWD } else { call.int(0) };
             let target = call.changed_descriptor().unwrap_or(first);
-            words.extend([Some(target), source(call).map(|it| it.0)].into_iter().flatten().map(inode));
+            words.extend([Some(target), source(call).map(|it| it.fd)].into_iter().flatten().map(inode));
         }
         if matches!(call.number, SYS_read | SYS_readv | SYS_getdents64) {
             words.extend(rustix::fs::tell(borrow(call.int(0))));
@@ -291,13 +289,13 @@ impl Step {
 
     /// The descriptors whose offsets the call may move.
     fn moved(&self) -> Vec<RawFd> {
-        let arguments: &[usize] = match self.call.number {
-            SYS_read | SYS_getdents64 | SYS_lseek | SYS_write | SYS_writev => &[0],
-            SYS_sendfile => &[0, 1],
-            SYS_copy_file_range => &[0, 2],
-            _ => &[],
-        };
-        arguments.iter().map(|&it| self.call.int(it)).collect()
+        match self.call.op() {
+            Op::Read(Transfer { at: Some(_), .. }) | Op::Write(Transfer { at: Some(_), .. }) => Vec::new(),
+            op @ (Op::Read(_) | Op::Write(_) | Op::Copy { .. } | Op::List(_) | Op::Seek { .. }) => {
+                op.descriptors().collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// The memory that the call fills if it gives `result`.
@@ -336,10 +334,9 @@ impl Step {
             }
             SYS_flock => answer.digest = Some(0),
             SYS_chdir => answer.digest = Some(glance(AT_FDCWD, b"")?.stx_ino),
-            SYS_read | SYS_pread64 if result as usize > LONGEST_KEPT => {
-                answer.digest = Some(xxh3_64(self.filled(result)))
-            }
-            SYS_readv | SYS_preadv | SYS_preadv2 => {
+            _ if let Op::Read(read) = call.op()
+                && (read.is_vector || result as usize > LONGEST_KEPT) =>
+            {
                 let (mut hasher, mut left) = (Box::new(Xxh3::new()), result as usize);
                 for part in call.parts() {
                     hasher.update(&part[..left.min(part.len())]);
@@ -366,10 +363,10 @@ impl Step {
         for (fd, &offset) in self.moved().into_iter().zip(&answer.offsets) {
             rustix::fs::seek(borrow(fd), SeekFrom::Start(offset)).ok()?;
         }
-        for pointer in
-            source(call).map(|it| it.1).into_iter().chain((call.number == SYS_copy_file_range).then_some(3))
-        {
-            call.input::<i64>(pointer).inspect(|offset| call.output(pointer, offset + answer.result.max(0)));
+        if let Op::Copy { from, to, .. } = call.op() {
+            for (pointer, at) in [from, to].into_iter().filter_map(|end| end.offset.zip(end.at(call))) {
+                call.output(pointer, at + answer.result.max(0) as u64);
+            }
         }
         if answer.result == 0 {
             self.renumber_device();

@@ -13,7 +13,7 @@ use crate::files::table::examine;
 use crate::{Session, doubt};
 use libc::{RENAME_EXCHANGE, SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
 use regrow_shm::{Board, fd};
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Op, Syscall, borrow};
 use regrow_undo::fence::doubt_about_future;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, OFlags};
@@ -57,8 +57,9 @@ impl Session<'_> {
     /// Live, before a `call` that changes these `names`.
     pub(in crate::files) fn doomed_by(&self, call: Syscall, names: &[Name]) -> Option<Doomed> {
         let board = Board(borrow(fd::BOARD));
-        let removes = [SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat].contains(&call.number)
-            || call.number == SYS_renameat2 && call.args[4] as u32 & RENAME_EXCHANGE == 0;
+        let removes = call.removes_name()
+            && call.number != libc::SYS_rmdir
+            && !matches!(call.op(), Op::Move { flags, .. } if flags & RENAME_EXCHANGE != 0);
         let may_have_lost_any = board.ranks_here() != 0 || !board.has_real_address();
         let (name, others) = names.split_last().filter(|_| removes && may_have_lost_any)?;
         let (id, _) = name.file.filter(|_| others.iter().all(|it| it.file != name.file))?;
