@@ -6,8 +6,6 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 pub mod renumbering;
-#[cfg(test)]
-mod tests;
 mod variants;
 
 use crate::children::{Start, pipes, segments};
@@ -17,11 +15,12 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{children, code, datagrams, identity, script, time, undoing};
 use libc::*;
-use regrow_sys::table::{BY_LOADER, NUMBERS};
+use regrow_sys::table::{BY_LOADER, NUMBERS, is_watched};
 use regrow_sys::{Op, Place, Returned, Syscall, borrow, buffer, failure};
 
 /// The stubs look here before they save any register.
 pub static WATCHED: [bool; NUMBERS] = {
+    assert!(BY_LOADER == regrow_code::loader::HOOKED);
     let (mut table, mut number) = ([false; NUMBERS], 0);
     while number < NUMBERS {
         table[number] = is_watched(number as i64);
@@ -29,13 +28,6 @@ pub static WATCHED: [bool; NUMBERS] = {
     }
     table
 };
-
-/// The gate needs to see every mask of signals, and every stack for them.
-pub const fn is_watched(number: i64) -> bool {
-    const _: () = assert!(BY_LOADER == regrow_code::loader::HOOKED);
-    !matches!(Syscall { number, args: [0; 6] }.op(), Op::Unwatched)
-        || matches!(number, SYS_rt_sigprocmask | SYS_sigaltstack)
-}
 
 /// Whether the call reaches something that others share, in a way that nothing here can follow.
 pub fn is_unseen(call: Syscall) -> bool {

@@ -15,6 +15,12 @@ const FIRST_UNKNOWN: i64 = 467;
 
 pub const SHARED_MEMORY: &str = "System V shared memory";
 
+/// The gate needs to see every mask of signals, and every stack for them.
+pub const fn is_watched(number: i64) -> bool {
+    !matches!(Syscall { number, args: [0; 6] }.op(), Op::Unwatched)
+        || matches!(number, SYS_rt_sigprocmask | SYS_sigaltstack)
+}
+
 /// A path that is relative to the working directory.
 const fn here(argument: usize, follows: bool) -> Place {
     Place { directory: AT_FDCWD, argument, follows }

@@ -39,7 +39,7 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
         let displaced = match function.room_at(index, free_from) {
             Some(displaced) => displaced,
             // The kernel will trap it.
-            None if number.is_some_and(|number| !route::is_watched(number)) => continue,
+            None if number.is_some_and(|number| !regrow_sys::table::is_watched(number)) => continue,
             None => return Err(syscall),
         };
         let mut moved = all.iter().filter(|it| displaced.contains(&(it.ip() as usize)));

@@ -1,4 +1,6 @@
-use super::*;
+//! Every call has a line in the table, or a reason for having none.
+
+use regrow_sys::table::is_watched;
 use std::collections::BTreeMap;
 
 /// The calls that go straight to the kernel, each after the reason.
