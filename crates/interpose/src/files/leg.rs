@@ -75,7 +75,7 @@ pub fn check_of_directory(
 
 /// Comes before a change by a rank or a child. No file loses its name until every rank of a resumed job has opened its own.
 pub fn await_resumed_ranks(board: &Board<BorrowedFd>, call: Syscall) {
-    if call.removes_name() && call.number != libc::SYS_rmdir {
+    if call.removes_name() {
         await_all_ranks_once(board);
     }
 }

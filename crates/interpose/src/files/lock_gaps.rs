@@ -227,7 +227,7 @@ fn named_by(call: Syscall) -> Vec<OwnedFd> {
         return Vec::from_iter(reopen(call.int(0), OFlags::PATH));
     }
     let mut flags = OFlags::PATH | OFlags::CLOEXEC;
-    flags.set(OFlags::NOFOLLOW, call.removes_name() && call.number != libc::SYS_rmdir);
+    flags.set(OFlags::NOFOLLOW, call.removes_name());
     let open = |place: Place| match call.path(place.argument) {
         [] => reopen(place.directory, OFlags::PATH).ok(),
         path => rustix::fs::openat(at(place.directory), path, flags, Mode::empty()).ok(),
@@ -402,6 +402,24 @@ impl Session<'_> {
             for history in table.files().map(|it| &mut it.locks.history).filter(|it| is_recent(it)) {
                 history.cleared.insert(entry);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn to_remove_a_directory_names_the_same_file_by_either_call() {
+        let home = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(".", home.path().join("link")).unwrap();
+        let path = format!("{}/link\0", home.path().display());
+        let call = Syscall { number: libc::SYS_rmdir, args: [path.as_ptr() as usize, 0, 0, 0, 0, 0] };
+        for call in [call, call.with_directories()] {
+            let named =
+                named_by(call).into_iter().map(|it| rustix::fs::fstat(it).unwrap().st_mode & libc::S_IFMT);
+            assert_eq!((call.removes_name(), Vec::from_iter(named)), (true, vec![libc::S_IFLNK]));
         }
     }
 }

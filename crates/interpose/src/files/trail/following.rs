@@ -262,9 +262,7 @@ fn can_be_finished(call: Syscall, before: Stamp) -> Option<bool> {
 
 /// Comes last before each change. A program such as `gzip` removes what it has read, and a second run has to open that again.
 pub fn keep_before_removal(board: &Board<BorrowedFd>, call: Syscall) {
-    let Some(place) =
-        call.place().filter(|_| matches!(call.number, SYS_unlink | SYS_unlinkat) && is_covered())
-    else {
+    let Some(place) = call.place().filter(|_| matches!(call.op(), Op::Remove { .. }) && is_covered()) else {
         return;
     };
     let (tape, path) = (Tape(board), call.path(place.argument));

@@ -58,7 +58,6 @@ impl Session<'_> {
     pub(in crate::files) fn doomed_by(&self, call: Syscall, names: &[Name]) -> Option<Doomed> {
         let board = Board(borrow(fd::BOARD));
         let removes = call.removes_name()
-            && call.number != libc::SYS_rmdir
             && !matches!(call.op(), Op::Move { flags, .. } if flags & RENAME_EXCHANGE != 0);
         let may_have_lost_any = board.ranks_here() != 0 || !board.has_real_address();
         let (name, others) = names.split_last().filter(|_| removes && may_have_lost_any)?;
