@@ -165,7 +165,8 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         Op::Remove { flags, .. } if flags & AT_REMOVEDIR != 0 && !is_command(&["rm"]) => Use::DeleteIfEmpty,
         Op::Remove { .. } => Use::Delete,
         Op::Move { .. } => Use::List(usize::MAX),
-        Op::Make(_, Made::Directory { .. } | Made::SymbolicLink) | Op::Link { .. } => Use::Find,
+        Op::Make(_, Made::Node { mode }) if !matches!(mode & S_IFMT, 0 | S_IFREG) => Use::Read,
+        Op::Make(..) | Op::Link { .. } => Use::Find,
         // These examine a name before they replace or delete it. To read or rename it halts them as any other.
         _ if is_command(&["rm"]) => Use::Delete,
         _ if is_command(&["cp", "mv"]) => Use::Find,
@@ -287,13 +288,13 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
         Op::Open { flags, .. } if flags & (O_WRONLY | O_CREAT | O_TRUNC) != 0 && flags & O_PATH == 0 => {
             (true, false)
         }
-        Op::Edit(_, Edited::Owner { .. } | Edited::Attribute { .. }) => return Vec::new(),
-        Op::Edit(_, edited) if call.number != SYS_futimesat => (true, edited.is_attribute()),
-        Op::Make(_, Made::Node { .. }) => return Vec::new(),
+        Op::Edit(_, edited) => (true, edited.is_attribute()),
+        // A socket, a pipe or a device holds nothing.
+        Op::Make(_, Made::Node { mode }) if !matches!(mode & S_IFMT, 0 | S_IFREG) => return Vec::new(),
         Op::Make(..) | Op::Link { .. } | Op::Remove { .. } | Op::Move { .. } => (false, false),
         _ => return Vec::new(),
     };
-    let path = named(call, place, is_in_place);
+    let path = named(call, place, place.follows);
     if !counts(&path) || !viewer.may_be_own(&path) {
         return Vec::new();
     }
@@ -432,5 +433,28 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
         Ok(None) => {}
         Ok(Some(refusal)) => halt_by(board, &refusal),
         Err(errno) => halt_by(board, &format!("it cannot use the job directory: {errno}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_on_an_own_disk_is_listed_whichever_call_makes_or_changes_it() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let at = |name: &str| format!("{}/{name}", home.path().display());
+        std::fs::write(at("file"), "").and_then(|()| std::os::unix::fs::symlink("file", at("link"))).unwrap();
+        let listed = |number, name, mode: mode_t| {
+            let (call, path) = (Syscall { number, args: [0, mode as usize, 0, 0, 0, 0] }, at(name) + "\0");
+            let place = call.place().unwrap();
+            changes(call.with(place.argument, path.as_ptr() as usize), place, &Viewer::default())
+        };
+        for number in [SYS_chmod, SYS_utimes, SYS_futimesat, SYS_chown, SYS_setxattr, SYS_removexattr] {
+            assert_eq!(listed(number, "link", 0), [(at("file").into(), Change::Written)], "{number}");
+        }
+        assert_eq!(listed(SYS_lchown, "link", 0), []);
+        assert_eq!(listed(SYS_mknod, "new", 0o600), [(at("new").into(), Change::Made { is_new: true })]);
+        assert_eq!(listed(SYS_mknod, "new", S_IFIFO), []);
     }
 }
