@@ -71,7 +71,7 @@ impl Edit {
             Some((place, [])) => reopen(place.directory, OFlags::PATH),
             Some((place, path)) => {
                 let mut flags = OFlags::PATH | OFlags::CLOEXEC;
-                flags.set(OFlags::NOFOLLOW, !place.follows && call.open_flags().is_none());
+                flags.set(OFlags::NOFOLLOW, !place.follows);
                 rustix::fs::openat(at(place.directory), path, flags, Mode::empty())
             }
         }?;

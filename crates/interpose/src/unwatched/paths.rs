@@ -1,8 +1,5 @@
 //! Tells the paths that mean the same to a tracer as to its program from those that lead through `/proc` or `/dev`.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
-use libc::*;
 use regrow_sys::paths::{MOST_LINKS, parent};
 use regrow_sys::procfs::path_of;
 use regrow_sys::{Place, Syscall};
@@ -12,21 +9,6 @@ pub fn is_kernels(path: &[u8]) -> bool {
     let path = [path, b"/"].concat();
     [&b"/proc/"[..], b"/sys/", b"/dev/"].iter().any(|it| path.starts_with(it))
         && !path.starts_with(b"/dev/shm/")
-}
-
-/// Whether the call follows a link that is the last part of that path.
-fn follows(call: Syscall, place: Place) -> bool {
-    let lacks = |argument, flag| call.int(argument) & flag == 0;
-    match call.number {
-        _ if let Some(flags) = call.open_flags() => flags & (O_NOFOLLOW | O_EXCL) == 0,
-        SYS_stat | SYS_statfs | SYS_access | SYS_faccessat | SYS_chdir | SYS_truncate | SYS_chmod
-        | SYS_fchmodat | SYS_chown | SYS_getxattr | SYS_setxattr | SYS_listxattr => true,
-        SYS_statx => lacks(2, AT_SYMLINK_NOFOLLOW),
-        SYS_newfstatat | SYS_faccessat2 | SYS_fchmodat2 | SYS_utimensat => lacks(3, AT_SYMLINK_NOFOLLOW),
-        SYS_fchownat => lacks(4, AT_SYMLINK_NOFOLLOW),
-        SYS_linkat => place.argument == 1 && !lacks(4, AT_SYMLINK_FOLLOW),
-        _ => false,
-    }
 }
 
 /// The path among the kernel's files to which that of the call leads, if it does.
@@ -41,8 +23,7 @@ pub fn in_kernel(call: Syscall, place: Place) -> Option<Vec<u8>> {
             return Some(whole).filter(|it| is_kernels(it));
         }
         let part = Vec::from_iter(rest.drain(..rest.iter().take_while(|&&byte| byte != b'/').count()));
-        let (next, may_follow) =
-            ([&here[..], b"/", &part].concat(), !rest.is_empty() || follows(call, place));
+        let (next, may_follow) = ([&here[..], b"/", &part].concat(), !rest.is_empty() || place.follows);
         match &part[..] {
             b"." => {}
             b".." => here = parent(&here).into(),
@@ -57,5 +38,26 @@ pub fn in_kernel(call: Syscall, place: Place) -> Option<Vec<u8>> {
             }
             _ => here = next,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_exclusive_opening_that_makes_nothing_follows_a_link_to_the_kernels_files() {
+        let home = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/proc/uptime", home.path().join("link")).unwrap();
+        let path = format!("{}/link\0", home.path().display());
+        let leads_to = |flags: i32| {
+            let call = Syscall {
+                number: libc::SYS_open,
+                args: [path.as_ptr() as usize, flags as usize, 0, 0, 0, 0],
+            };
+            in_kernel(call, call.place().unwrap())
+        };
+        assert_eq!(leads_to(libc::O_EXCL), Some(b"/proc/uptime".to_vec()));
+        assert_eq!(leads_to(libc::O_EXCL | libc::O_CREAT), None);
     }
 }
