@@ -291,6 +291,10 @@ impl Syscall {
         first.into_iter().chain(self.second_place())
     }
 
+    pub fn has_path(&self) -> bool {
+        self.places().next().is_some()
+    }
+
     /// `None` if it opens nothing.
     pub fn open_flags(&self) -> Option<i32> {
         if let Op::Open { flags, .. } = self.op() { Some(flags) } else { None }

@@ -150,7 +150,7 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         | Op::Map { fd: Some(fd), .. } => {
             return vec![(path_of(fd), Use::Read)];
         }
-        Op::Exec(place) => (call.number == SYS_execve).then_some(place),
+        Op::Exec(place) => Some(place),
         op => op.place(),
     };
     let Some(place) = place.filter(|place| !call.path(place.argument).is_empty()) else { return Vec::new() };
@@ -456,5 +456,14 @@ mod tests {
         assert_eq!(listed(SYS_lchown, "link", 0), []);
         assert_eq!(listed(SYS_mknod, "new", 0o600), [(at("new").into(), Change::Made { is_new: true })]);
         assert_eq!(listed(SYS_mknod, "new", S_IFIFO), []);
+    }
+
+    #[test]
+    fn either_call_that_runs_a_program_depends_on_its_file() {
+        let path = c"/dev/shm/absent".as_ptr() as usize;
+        let plain = Syscall { number: SYS_execve, args: [path, 0, 0, 0, 0, 0] };
+        for call in [plain, Syscall { number: SYS_execveat, args: [AT_FDCWD as usize, path, 0, 0, 0, 0] }] {
+            assert_eq!(names_used_by(call), [b"/dev/shm/absent"]);
+        }
     }
 }

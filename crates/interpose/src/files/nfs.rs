@@ -44,11 +44,7 @@ pub fn is_deleted_on_server(fd: RawFd) -> bool {
 
 /// Comes before a live call by any process of the job.
 pub fn refresh_for(call: Syscall) -> Result<()> {
-    let first = match call.number {
-        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0, follows: true }),
-        _ => call.place(),
-    };
-    for place in [first, call.second_place()].into_iter().flatten() {
+    for place in call.places() {
         only_outage(refresh_at(at(place.directory), call.path(place.argument)))?;
     }
     let fd = match call.op() {

@@ -103,7 +103,7 @@ fn has_pass(next: usize) -> bool {
 fn has_bad_path(call: Syscall) -> bool {
     // This reads the string, and asks no file server.
     let is_bad = |at| at != 0 && raw(SYS_getxattr, [c"/proc".as_ptr() as usize, at, 0, 0]) == failure(EFAULT);
-    [call.place(), call.second_place()].into_iter().flatten().any(|it| is_bad(call.args[it.argument]))
+    call.places().any(|it| is_bad(call.args[it.argument]))
 }
 
 /// These two run in place of a `syscall` instruction, with the address after it in rcx. They skip the red zone.

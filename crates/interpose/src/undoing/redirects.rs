@@ -26,7 +26,7 @@ pub fn is_outdated() -> bool {
 #[inline(never)]
 pub fn follow(call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     // A thread may be cancelled anywhere in a wait, and the way to a thread-local variable cannot be unwound.
-    if call.place().is_none() && call.number != libc::SYS_execve {
+    if !call.has_path() {
         return call;
     }
     follow_paths(call, paths)
@@ -37,21 +37,12 @@ fn follow_paths(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     if !crate::threads::is_inside() {
         FOLLOWED_IN_LEG.set(None);
     }
-    for place in places(call) {
+    for place in call.places() {
         if let Some(path) = redirected(call, place) {
             call = call.with(place.argument, paths.push_mut(path).as_ptr() as usize);
         }
     }
     call
-}
-
-fn places(call: Syscall) -> impl Iterator<Item = Place> {
-    let program = (call.number == libc::SYS_execve).then_some(Place {
-        directory: libc::AT_FDCWD,
-        argument: 0,
-        follows: true,
-    });
-    [call.place(), call.second_place(), program].into_iter().flatten()
 }
 
 fn redirects() -> Option<(Board<BorrowedFd<'static>>, &'static Redirects)> {
@@ -101,7 +92,7 @@ pub fn require_same_file(call: Syscall) {
             .ok()
             .map(|it| (it.st_dev, it.st_ino))
     };
-    for place in places(call) {
+    for place in call.places() {
         let path = call.path(place.argument);
         if redirected(call, place)
             .is_some_and(|new| id(libc::AT_FDCWD, new.as_bytes()) != id(place.directory, path))

@@ -63,10 +63,10 @@ pub fn follow(call: Syscall) -> Option<Returned> {
     if is_start && is_child() && !starts_thread(call) {
         descent::note_child();
     }
-    let uses_file = || call.place().is_some() || call.op().takes_descriptor() || call.number == SYS_execve;
+    let uses_file = || call.has_path() || call.op().takes_descriptor();
     (is_child() && (uses_file() || present::asks_the_time_or_after_others(call, |_| false))).then_some(())?;
     in_trail(|tape, family| {
-        if call.number == SYS_execve {
+        if matches!(call.op(), Op::Exec(_)) {
             tape.hand_on_descent(descent::own());
         }
         let step = match call.number {

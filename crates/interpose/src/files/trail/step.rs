@@ -130,7 +130,7 @@ fn version(directory: RawFd, path: &[u8]) -> Key {
 fn used(call: &Syscall) -> Option<(RawFd, &[u8])> {
     let open = |fd| is_followed_file(fd).then_some((fd, &[][..]));
     match call.op() {
-        Op::Exec(place) if call.number == SYS_execve => {
+        Op::Exec(place) => {
             leads_to_followed(*call, place).then(|| (place.directory, call.path(place.argument)))
         }
         Op::Map { fd: Some(fd), flags } if flags & MAP_DENYWRITE == 0 => open(fd),
