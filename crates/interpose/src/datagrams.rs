@@ -42,16 +42,20 @@ pub fn route(call: Syscall) -> Option<Returned> {
             && threads::is_rank()
     };
     match call.number {
+        // A socket refuses these if they have an offset.
+        SYS_preadv2 | SYS_pwritev2 if call.args[3] != usize::MAX => {}
         SYS_bind if concerns_us() && !leaves_port_open(address(call.args[1], call.args[2])) => {
             HAS_BOUND.store(true, Relaxed)
         }
         SYS_connect if concerns_us() && is_server(address(call.args[1], call.args[2])) => {
             HAS_CONNECTED.store(true, Relaxed);
         }
-        SYS_write | SYS_writev if !HAS_CONNECTED.load(Relaxed) => {}
-        SYS_write | SYS_writev | SYS_sendto | SYS_sendmsg if concerns_us() => return send(call),
+        SYS_write | SYS_writev | SYS_pwritev2 if !HAS_CONNECTED.load(Relaxed) => {}
+        SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg if concerns_us() => {
+            return send(call);
+        }
         SYS_sendmmsg if concerns_us() => return send_each(call),
-        SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg
+        SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg
             if HAS_LEFT_OUT.load(Relaxed) && concerns_us() && is_shut(call) =>
         {
             threads::enter(Patience::Endless, |session| session.halt_for_answer());
@@ -88,7 +92,7 @@ pub fn address<'call>(start: usize, len: usize) -> &'call [u8] {
 pub fn destination(call: Syscall) -> Option<Vec<u8>> {
     is_for_datagrams(call).then_some(())?;
     let named = match call.number {
-        SYS_write | SYS_writev => &[][..],
+        SYS_write | SYS_writev | SYS_pwritev2 => &[][..],
         SYS_sendto => address(call.args[4], call.args[5]),
         _ => call.input::<msghdr>(1).map(|it| address(it.msg_name as usize, it.msg_namelen as usize))?,
     };
@@ -102,7 +106,7 @@ pub fn destination(call: Syscall) -> Option<Vec<u8>> {
 fn describe(call: Syscall) -> Option<(usize, u64)> {
     let (pieces, count) = match call.number {
         SYS_write | SYS_sendto => (&raw const call.args[1] as usize, 1),
-        SYS_writev => (call.args[1], call.args[2]),
+        SYS_writev | SYS_pwritev2 => (call.args[1], call.args[2]),
         _ => call.input::<msghdr>(1).map(|it| (it.msg_iov as usize, it.msg_iovlen))?,
     };
     (count <= MOST && is_server(&destination(call)?)).then_some(())?;
@@ -223,5 +227,25 @@ fn send_each(call: Syscall) -> Option<Returned> {
 impl Session<'_> {
     fn halt_for_answer(&mut self) -> ! {
         self.recorder.halt("it sent a datagram and listened for an answer, which was not recorded".into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_is_the_same_whichever_call_writes_it() {
+        let [server, client] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        client.connect(server.local_addr().unwrap()).unwrap();
+        let (fd, part) = (std::os::fd::AsRawFd::as_raw_fd(&client) as usize, [c"word".as_ptr() as usize, 4]);
+        let plain = describe(Syscall { number: SYS_write, args: [fd, part[0], part[1], 0, 0, 0] });
+        assert_eq!(plain.map(|(len, _)| len), Some(4));
+        for number in [SYS_writev, SYS_pwritev2] {
+            assert_eq!(
+                describe(Syscall { number, args: [fd, part.as_ptr() as usize, 1, usize::MAX, 0, 0] }),
+                plain
+            );
+        }
     }
 }

@@ -308,6 +308,11 @@ impl Syscall {
         }
     }
 
+    /// The descriptor to which it writes from memory, unless it has an offset of its own. A pipe or a socket takes no other write.
+    pub fn stream_written(&self) -> Option<RawFd> {
+        if let Op::Write(Transfer { fd, at: None, .. }) = self.op() { Some(fd) } else { None }
+    }
+
     /// Whether it may take a file's name away.
     pub fn removes_name(&self) -> bool {
         matches!(self.op(), Op::Remove { .. } | Op::Move { .. })

@@ -11,7 +11,7 @@ use libc::{
     SYS_splice,
 };
 use regrow_sys::process::thread;
-use regrow_sys::{Returned, Syscall, borrow, buffer, procfs};
+use regrow_sys::{Op, Returned, Syscall, Transfer, borrow, buffer, procfs};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
@@ -70,11 +70,10 @@ fn is_shared(inode: u64) -> bool {
 
 /// Answers a call that depends on an offset that a child may be moving, with a receipt.
 pub fn use_shared_offset(call: Syscall) -> Option<Returned> {
-    let fd = match call.number {
-        _ if !IS_SHARING.load(Relaxed) => return None,
-        SYS_read | SYS_lseek | SYS_getdents64 | SYS_readv | SYS_preadv2 | SYS_splice
-        | SYS_copy_file_range => call.int(0),
-        SYS_sendfile => call.int(1),
+    IS_SHARING.load(Relaxed).then_some(())?;
+    let fd = match call.op() {
+        Op::Read(Transfer { fd, at: None, .. }) | Op::Seek { fd, .. } | Op::List(fd) => fd,
+        Op::Copy { from, .. } => from.fd,
         _ => return None,
     };
     let is_programs = files::is_unrecorded(fd) && threads::is_rank() && !threads::is_inside();

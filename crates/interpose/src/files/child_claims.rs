@@ -20,7 +20,7 @@ use regrow_sys::changes::is_writable;
 use regrow_sys::paths::{MOST_LINKS, join};
 use regrow_sys::process::{real_pid, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Place, Syscall, Target, borrow};
+use regrow_sys::{Op, Place, Syscall, Target, Transfer, borrow};
 use rustix::io::Result;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -159,10 +159,10 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
         return claim_for_family(&[Claim { key, range: range.start..u64::MAX, action: Action::Write }]);
     }
     let is_exact = held.len() < MOST_EXACT;
-    let claim = match call.number {
+    let claim = match call.op() {
         _ if range.is_empty() => Claim::whole(key, appended(call).filter(|_| is_exact).unwrap_or(ANY_APPEND)),
         _ if !is_exact => Claim::whole(key, Action::Write),
-        SYS_pwrite64 | SYS_pwritev => Claim { key, range, action: Action::Write },
+        Op::Write(Transfer { at: Some(_), .. }) => Claim { key, range, action: Action::Write },
         // Another process that shares the offset may write first.
         _ => Claim { key, range: range.start..u64::MAX, action: Action::Write },
     };

@@ -49,7 +49,6 @@ fn is_transient(call: Syscall) -> Option<bool> {
         _ if children::pipes::is_vector_for_logs(call) => Some(false),
         op if !op.takes_descriptor() || !concerns_us(call) => None,
         Op::Request { .. } => call.changed_descriptor().map(|_| true),
-        Op::Read(_) if call.number == SYS_preadv2 => Some(false),
         Op::Read(Transfer { at: Some(_), .. }) | Op::Look { at: Look::Status | Look::FileSystem, .. } => None,
         Op::WorkingDirectory | Op::Sync(_) | Op::Control { command: F_GETFD | F_SETFD | F_GETFL, .. } => None,
         // A reserved number is none of the program's. A restore's own files get those if the program has all that are lower.

@@ -41,7 +41,8 @@ fn socket_at(fd: RawFd) -> Option<u64> {
 pub fn route(call: Syscall) -> Option<Returned> {
     match call.number {
         SYS_bind if threads::is_rank() => bind(call),
-        SYS_accept | SYS_accept4 | SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg
+        SYS_accept | SYS_accept4 | SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg
+        | SYS_recvmmsg
             if HAS_UNREACHABLE.load(Relaxed) && call.int(0) >= 0 && threads::is_rank() =>
         {
             let socket = socket_at(call.int(0))?;

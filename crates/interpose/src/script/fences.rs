@@ -69,7 +69,7 @@ pub fn before_call(call: Syscall) {
     }
     let Some((fence, _)) = due() else { return };
     // A fresh start may choose another seed, say. Its stdout is compared with what has been shown, and its stderr is not.
-    if fence == Fence::Start && matches!(call.number, SYS_write | SYS_writev) && is_stderr(call.int(0)) {
+    if fence == Fence::Start && call.stream_written().is_some_and(is_stderr) {
         before_change("printed to stderr");
     } else if fence == Fence::Start && call.number == SYS_tgkill && [SIGKILL, SIGTERM].contains(&call.int(2))
     {

@@ -202,13 +202,13 @@ pub fn refusal_for_log(pid: u32, call: Syscall) -> Option<Returned> {
 pub(super) fn keep_log(call: Syscall, route: impl FnOnce() -> Option<Returned>) -> Option<Returned> {
     let has_log = || rustix::fs::fcntl_getfl(borrow(LOG)).is_ok_and(|flags| flags.contains(OFlags::APPEND));
     let is_logged = |fd| has_log() && path_of(fd) == path_of(fd::OUTPUTS[0]);
-    if !matches!(call.number, SYS_write | SYS_writev) || !is_logged(call.int(0)) {
+    if !call.stream_written().is_some_and(is_logged) {
         return refusal(call, has_log, is_logged).or_else(route);
     }
     // A signal may cut it short, and the caller then writes the rest again.
     let printed = route().unwrap_or_else(|| call.execute());
     if printed > 0 {
-        let joined = (call.number == SYS_writev).then(|| call.bytes_written());
+        let joined = (call.number != SYS_write).then(|| call.bytes_written());
         let start = joined.as_ref().map_or(call.args[1], |it| it.as_ptr() as usize);
         make(Syscall { number: SYS_write, args: [LOG as usize, start, printed as usize, 0, 0, 0] });
     }

@@ -177,11 +177,9 @@ fn reaches_outside(call: Syscall) -> bool {
 }
 
 fn has_effect(call: Syscall) -> bool {
-    match call.number {
-        _ if matches!(call.op(), Op::Start | Op::Exec(_) | Op::Exit) => true,
-        SYS_write | SYS_writev if matches!(call.int(0), 1 | 2) => true,
-        _ => super::changes::may_change(call),
-    }
+    matches!(call.op(), Op::Start | Op::Exec(_) | Op::Exit)
+        || matches!(call.stream_written(), Some(1 | 2))
+        || super::changes::may_change(call)
 }
 
 /// For the sake of `trap ... EXIT`, bash gives one handler to all the signals that would end it.

@@ -4,7 +4,7 @@
 use crate::Session;
 use libc::*;
 use regrow_shm::{Board, fd};
-use regrow_sys::{Syscall, borrow, failure};
+use regrow_sys::{Op, Syscall, Transfer, borrow, failure};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 
@@ -14,10 +14,10 @@ pub struct OffsetTurn(RawFd);
 impl OffsetTurn {
     /// `None` if the call needs none.
     pub fn take(call: Syscall) -> Option<OffsetTurn> {
-        let target = match call.number {
-            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendfile => call.int(0),
+        let target = match call.op() {
+            Op::Write(Transfer { fd, at: None, .. }) => fd,
             // Not `splice`, which may wait for a process that needs a turn itself.
-            SYS_copy_file_range => call.int(2),
+            Op::Copy { to, .. } if call.number != SYS_splice => to.fd,
             _ => return None,
         };
         if target < 0 || crate::threads::is_rank() {

@@ -33,8 +33,8 @@ pub(super) fn note(kept: Option<&Kept>) {
 /// Comes before each call.
 #[inline]
 pub fn before_printing(call: Syscall) {
-    if matches!(call.number, libc::SYS_write | libc::SYS_writev)
-        && FEEDERS.load(Relaxed) & bit(call.int(0)) != 0
+    if FEEDERS.load(Relaxed) != 0
+        && call.stream_written().is_some_and(|fd| FEEDERS.load(Relaxed) & bit(fd) != 0)
         && threads::is_rank()
         && threads::is_recorded_thread()
     {
