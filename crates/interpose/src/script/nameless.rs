@@ -95,25 +95,40 @@ fn leads_to_stand_in(call: Syscall, Place { directory, argument, .. }: Place) ->
 }
 
 /// A stand-in may only be duplicated, passed on to a program that is watched, and closed.
-pub fn check(call: Syscall) {
-    let is_used = match call.op() {
+fn uses_stand_in(call: Syscall) -> bool {
+    match call.op() {
         op if let Some(place) = op.place() => leads_to_stand_in(call, place),
         Op::Close(_) | Op::Duplicate { .. } | Op::Control { .. } => false,
-        Op::Lock { .. } if call.number == SYS_fcntl => false,
         Op::Pipe => call.number == SYS_tee && [call.int(0), call.int(1)].into_iter().any(is_stand_in),
         Op::Exec(_) => {
             open_descriptors().is_ok_and(|fds| fds.into_iter().any(is_stand_in))
                 && (call.number == SYS_execveat || cannot_be_watched(call))
         }
-        Op::CloseRange => is_stand_in(call.int(0)),
         op => op.descriptors().any(is_stand_in),
-    };
-    if is_used {
+    }
+}
+
+pub fn check(call: Syscall) {
+    if uses_stand_in(call) {
         halt(&format!(
             "the script that started it cannot be brought back: `{}` was about to use a deleted file or a pipe \
              that several processes had open, or a file that has been deleted, replaced or left on a lost \
              machine. Use a file that keeps its name",
             command_name()
         ));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stand_in_may_be_closed_by_any_call_and_locked_by_none() {
+        let stand_in = make_stand_in().unwrap();
+        let fd = stand_in.as_raw_fd() as usize;
+        let uses = |number, second| uses_stand_in(Syscall { number, args: [fd, second, 0, 0, 0, 0] });
+        assert!(uses(SYS_flock, LOCK_EX as usize) && uses(SYS_fcntl, F_SETLK as usize));
+        assert!(!uses(SYS_close, 0) && !uses(SYS_close_range, fd) && !uses(SYS_fcntl, F_GETFD as usize));
     }
 }

@@ -65,7 +65,6 @@ pub fn is_seen_by(call: Syscall) -> bool {
         Op::Request { fd, request } => request == FIONREAD && is_followed_file(fd),
         Op::List(fd) if path_of(fd) == b"/proc" => true,
         Op::Close(_) | Op::CloseRange | Op::Duplicate { .. } | Op::Control { .. } | Op::Map { .. } => false,
-        Op::Lock { .. } if call.number == SYS_fcntl => false,
         op if op.takes_descriptor() => call.int(0) >= 0 && !is_steady(&path_of(call.int(0))),
         _ => asks_the_time_or_after_others(call, is_own),
     }
