@@ -2,7 +2,7 @@
 //! and the waits for a file server all ask here. So a call cannot be a change to one of them and none to another.
 
 use crate::op::opens_for_change;
-use crate::{Edited, Op, Syscall, Target, borrow};
+use crate::{Edited, Made, Op, Syscall, Target, borrow, buffer};
 use libc::*;
 use rustix::fs::OFlags;
 use std::ops::Range;
@@ -52,6 +52,49 @@ impl Syscall {
         }
     }
 
+    /// All that a change other than a write says, but for the files that it names. A replay or a second run that would have
+    /// made another change must not pass for the same.
+    pub fn operands(&self) -> Vec<u8> {
+        let numbers = |all: &[u64]| Vec::from_iter(all.iter().flat_map(|it| it.to_le_bytes()));
+        let mut all = match self.op() {
+            Op::Open { flags, mode, .. } => {
+                numbers(&[flags as u64, if flags & O_CREAT == 0 { 0 } else { mode.into() }])
+            }
+            Op::Make(_, Made::SymbolicLink) => self.path(0).to_vec(),
+            Op::Make(_, Made::Directory { mode } | Made::Node { mode }) | Op::Edit(_, Edited::Mode(mode)) => {
+                numbers(&[mode.into()])
+            }
+            Op::Link { .. } => Vec::new(),
+            Op::Remove { flags, .. } => numbers(&[flags as u64]),
+            Op::Move { flags, .. } => numbers(&[flags.into()]),
+            Op::Edit(_, Edited::Length(len)) => numbers(&[len]),
+            Op::Edit(_, Edited::Space { mode, start, len }) => numbers(&[mode as u64, start, len]),
+            Op::Edit(_, Edited::Owner { user, group }) => numbers(&[user.into(), group.into()]),
+            Op::Edit(_, Edited::Attribute { is_set: false }) => self.path(1).to_vec(),
+            Op::Edit(_, Edited::Attribute { is_set: true }) => {
+                /// The kernel refuses a longer value without reading it.
+                const LONGEST: usize = 64 << 10;
+                let len = if self.args[3] <= LONGEST { self.args[3] } else { 0 };
+                // SAFETY: the kernel would read this buffer.
+                [self.path(1), &[0, self.int(4) as u8], unsafe { buffer(self.args[2], len) }].concat()
+            }
+            Op::Edit(Target::Name(place), Edited::Times) if self.number == SYS_utime => {
+                self.input::<[u64; 2]>(place.argument + 1).map(|times| numbers(&times)).unwrap_or_default()
+            }
+            Op::Edit(Target::Name(place), Edited::Times) => {
+                let times = self.input::<[[i64; 2]; 2]>(place.argument + 1).into_iter().flatten();
+                // The kernel ignores the seconds of these, so a program need not set them.
+                let meant = |[seconds, part]: [i64; 2]| {
+                    [if matches!(part, UTIME_NOW | UTIME_OMIT) { 0 } else { seconds }, part]
+                };
+                times.flat_map(meant).flat_map(i64::to_le_bytes).collect()
+            }
+            _ => return Vec::new(),
+        };
+        all.extend(self.places().map(|place| u8::from(place.follows)));
+        all
+    }
+
     /// The descriptor whose file it may change. That may be a pipe or a device too.
     pub fn changed_descriptor(&self) -> Option<RawFd> {
         let fd = match self.op() {
@@ -83,5 +126,30 @@ impl Syscall {
             _ => 0..u64::MAX,
         };
         Some((fd, range))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_is_told_from_another_by_each_of_its_flags() {
+        let name = c"name".as_ptr() as usize;
+        let calls = [
+            (SYS_unlinkat, 2, AT_REMOVEDIR),
+            (SYS_linkat, 4, AT_SYMLINK_FOLLOW),
+            (SYS_renameat2, 4, RENAME_NOREPLACE as i32),
+            (SYS_fchownat, 4, AT_SYMLINK_NOFOLLOW),
+            (SYS_fchmodat2, 3, AT_SYMLINK_NOFOLLOW),
+            (SYS_utimensat, 3, AT_SYMLINK_NOFOLLOW),
+            (SYS_fsetxattr, 4, XATTR_CREATE),
+        ];
+        for (number, argument, flag) in calls {
+            let call = Syscall { number, args: [0, name, 0, 0, 0, 0] };
+            assert_ne!(call.with(argument, flag as usize).operands(), call.operands(), "{number}");
+            // The kernel ignores the upper half of an `int`, so that may hold anything.
+            assert_eq!(call.with(argument, 1 << 32).operands(), call.operands(), "{number}");
+        }
     }
 }

@@ -6,10 +6,7 @@ use crate::Session;
 use crate::files::{self, MOST_RECORDED};
 use crate::session::Question;
 use crate::threads::{self, Patience};
-use libc::{
-    SYS_copy_file_range, SYS_getdents64, SYS_lseek, SYS_preadv2, SYS_read, SYS_readv, SYS_sendfile,
-    SYS_splice,
-};
+use libc::{SYS_getdents64, SYS_lseek, SYS_read};
 use regrow_sys::process::thread;
 use regrow_sys::{Op, Returned, Syscall, Transfer, borrow, buffer, procfs};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};

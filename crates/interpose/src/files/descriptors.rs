@@ -205,18 +205,7 @@ impl Session<'_> {
     fn use_descriptor(&mut self, call: Syscall) -> Returned {
         let fd = call.int(0);
         // A replay that would have made another change must not pass for the same.
-        let change = match call.number {
-            SYS_ftruncate => call.args[1].to_le_bytes().to_vec(),
-            SYS_fallocate => {
-                [call.int(1) as usize, call.args[2], call.args[3]].map(usize::to_le_bytes).concat()
-            }
-            SYS_fchmod => call.int(1).to_le_bytes().to_vec(),
-            SYS_fchown => [call.int(1), call.int(2)].map(i32::to_le_bytes).concat(),
-            SYS_fsetxattr => super::paths::attribute(call),
-            SYS_fremovexattr => call.path(1).to_vec(),
-            _ => Vec::new(),
-        };
-        let asked = Asked::of(Question::new(call.number | i64::from(fd) << 10, &change), fd);
+        let asked = Asked::of(Question::new(call.number | i64::from(fd) << 10, &call.operands()), fd);
         match call.op() {
             Op::Close(_) => {
                 self.close(fd);

@@ -6,7 +6,6 @@ use super::location::{Location, open_path};
 use super::own_disk::own_host;
 use super::table::{File, Found, Kind, State, examine, inode_of};
 use crate::Session;
-use libc::{SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
 use regrow_shm::Board;
 use regrow_sys::Syscall;
 use regrow_sys::paths::{join, parent, show};

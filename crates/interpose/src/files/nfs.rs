@@ -10,9 +10,7 @@ use regrow_shm::{Board, clock};
 use regrow_sys::paths::{parent, show};
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{
-    Edited, Look, Op, Place, Returned, Syscall, Target, Transfer, at, borrow, failure, returned,
-};
+use regrow_sys::{Edited, Look, Op, Returned, Syscall, Target, Transfer, at, borrow, failure, returned};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};

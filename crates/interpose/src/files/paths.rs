@@ -11,7 +11,7 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::paths::{components, is_within, show};
-use regrow_sys::{Op, Place, Returned, Syscall, buffer};
+use regrow_sys::{Op, Place, Returned, Syscall};
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
@@ -114,48 +114,6 @@ pub(super) fn is_recorded_change(call: Syscall, place: Place) -> bool {
     is_change(call) && is_recorded(call, place, true)
 }
 
-/// All that a call says about its change, so that a replay which would have made another does not pass for the same.
-fn arguments(call: Syscall, place: Place) -> Vec<u8> {
-    let (next, mut all) = (place.argument + 1, call.path(place.argument).to_vec());
-    let ints =
-        |range: std::ops::Range<usize>| Vec::from_iter(range.flat_map(|at| call.int(at).to_le_bytes()));
-    all.push(0);
-    all.extend(call.second_place().iter().flat_map(|second| call.path(second.argument)));
-    all.extend(match call.number {
-        SYS_symlink | SYS_symlinkat => call.path(0).to_vec(),
-        SYS_open | SYS_openat => ints(next..next + 1 + usize::from(call.int(next) & O_CREAT != 0)),
-        SYS_creat | SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_chmod | SYS_fchmodat
-        | SYS_fchmodat2 => ints(next..next + 1),
-        SYS_chown | SYS_lchown | SYS_fchownat => ints(next..next + 2),
-        SYS_truncate => call.args[1].to_le_bytes().to_vec(),
-        SYS_renameat2 => ints(4..5),
-        SYS_utime => call.input::<[u8; size_of::<utimbuf>()]>(next).map(Vec::from).unwrap_or_default(),
-        SYS_utimes | SYS_futimesat => {
-            call.input::<[u8; size_of::<[timeval; 2]>()]>(next).map(Vec::from).unwrap_or_default()
-        }
-        SYS_utimensat => {
-            Vec::from_iter(call.input::<[timespec; 2]>(next).into_iter().flatten().flat_map(|time| {
-                // The kernel ignores the seconds of these, so a program need not set them.
-                let seconds = if [UTIME_NOW, UTIME_OMIT].contains(&time.tv_nsec) { 0 } else { time.tv_sec };
-                [seconds, time.tv_nsec].map(i64::to_le_bytes).concat()
-            }))
-        }
-        SYS_setxattr | SYS_lsetxattr => attribute(call),
-        SYS_removexattr | SYS_lremovexattr => call.path(1).to_vec(),
-        _ => Vec::new(),
-    });
-    all
-}
-
-/// The name and the value in a call that sets an extended attribute.
-pub(super) fn attribute(call: Syscall) -> Vec<u8> {
-    /// The kernel refuses a longer value without reading it.
-    const LONGEST: usize = 64 << 10;
-    let len = if call.args[3] <= LONGEST { call.args[3] } else { 0 };
-    // SAFETY: the kernel would read this buffer.
-    [call.path(1), unsafe { buffer(call.args[2], len) }].concat()
-}
-
 pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
     let (path, flags) = (call.path(place.argument), call.open_flags());
     if !matches!(call.op(), Op::Look { .. }) && is_through_process(path) {
@@ -188,7 +146,8 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
                 session.refuse_to_leave_stand_in(fd);
             }
         }
-        let arguments = arguments(call, place);
+        let paths = Vec::from_iter(call.places().map(|place| call.path(place.argument))).join(&0);
+        let arguments = [paths, vec![0], call.operands()].concat();
         let asked = Asked { question: Question::new(call.number, &arguments), fds };
         // Replay asks by the program's names, whichever the files have here.
         let mut aliases = Vec::new();

@@ -1,6 +1,5 @@
 //! Finds a function's system calls or readings of the cycle counter, and beside each the room for a jump.
 
-use crate::route;
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, OpKind, Register};
 use std::ops::Range;
 

@@ -11,7 +11,7 @@ use crate::children::pipes;
 use crate::files::replace_descriptor;
 use crate::route::make;
 use crate::threads::{self, Patience};
-use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write, SYS_writev};
+use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write};
 use regrow_shm::{clock, fd};
 use regrow_sys::paths::show;
 use regrow_sys::process::{real_pid, sleep};

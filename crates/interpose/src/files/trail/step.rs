@@ -9,7 +9,7 @@ use crate::files::paths::origin;
 use libc::*;
 use regrow_sys::paths::{components, is_within, start_of_last};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{End, Filled, Op, Place, Returned, Syscall, Target, Transfer, at, borrow, buffer};
+use regrow_sys::{End, Filled, Made, Op, Place, Returned, Syscall, Target, Transfer, at, borrow, buffer};
 use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, status_with_true_times, system_of};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -155,36 +155,30 @@ fn is_look(call: Syscall) -> bool {
     }
 }
 
-/// What tells the call from others of its number and paths: the arguments that are numbers, and the bytes that others
-/// point to. `None` for a call that no trail can hold.
-fn details<'call>(call: Syscall) -> Option<(&'static [usize], Vec<&'call mut [u8]>)> {
-    // SAFETY: the kernel would read these bytes.
-    let bytes = |argument: usize, len: usize| unsafe { buffer(call.args[argument], len) };
-    let text = |argument: usize| bytes(argument, call.path(argument).len());
-    Some(match call.number {
-        SYS_write => (&[], vec![bytes(1, call.args[2])]),
-        SYS_pwrite64 => (&[3], vec![bytes(1, call.args[2])]),
-        SYS_writev => (&[], call.parts().collect()),
-        SYS_pwritev => (&[3], call.parts().collect()),
-        SYS_sendfile => (&[3], vec![bytes(2, 8)]),
-        SYS_copy_file_range => (&[4], vec![bytes(1, 8), bytes(3, 8)]),
-        SYS_ioctl if call.args[1] as u64 == FICLONE => (&[2], vec![]),
-        SYS_open | SYS_openat | SYS_creat | SYS_unlink | SYS_rmdir | SYS_rename | SYS_renameat | SYS_link => {
-            (&[], vec![])
+/// Whether a trail can hold such a change.
+fn can_be_held(call: Syscall) -> bool {
+    match call.op() {
+        _ if matches!(call.number, SYS_pwritev2 | SYS_splice | SYS_utime | SYS_utimes | SYS_futimesat) => {
+            false
         }
-        SYS_mkdir | SYS_chmod | SYS_fchmod | SYS_truncate | SYS_ftruncate => (&[1], vec![]),
-        SYS_mkdirat | SYS_fchmodat | SYS_unlinkat => (&[2], vec![]),
-        SYS_chown | SYS_lchown | SYS_fchown => (&[1, 2], vec![]),
-        SYS_fchmodat2 => (&[2, 3], vec![]),
-        SYS_fchownat => (&[2, 3, 4], vec![]),
-        SYS_fallocate => (&[1, 2, 3], vec![]),
-        SYS_renameat2 | SYS_linkat => (&[4], vec![]),
-        SYS_symlink | SYS_symlinkat => (&[], vec![text(0)]),
-        SYS_utimensat => (&[3], vec![bytes(2, 2 * size_of::<timespec>())]),
-        SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr => (&[4], vec![text(1), bytes(2, call.args[3])]),
-        SYS_removexattr | SYS_lremovexattr | SYS_fremovexattr => (&[], vec![text(1)]),
-        _ => return None,
-    })
+        Op::Make(_, Made::Node { .. }) => false,
+        Op::Open { flags, .. } => flags & (O_CREAT | O_TRUNC) != 0,
+        Op::Copy { from, .. } => is_followed_file(from.fd) || is_systems_file(from.fd),
+        Op::Write(_) | Op::Edit(..) | Op::Request { request: FICLONE, .. } => true,
+        _ => call.changes_by_path(),
+    }
+}
+
+/// What tells that change from others of its number and files.
+fn details(call: Syscall) -> Vec<u64> {
+    match call.op() {
+        Op::Write(write) => write.at.into_iter().chain(call.parts().map(|it| xxh3_64(it))).collect(),
+        Op::Copy { from, to, len } => {
+            vec![call.args[len] as u64, key(&(from.at(call), to.at(call))), version(from.fd, b"")]
+        }
+        Op::Request { .. } => vec![call.args[2] as u64],
+        _ => vec![xxh3_64(&call.operands())],
+    }
 }
 
 /// Whose disk the call changes: zero for a shared one, and otherwise this computer's since its last boot. `None` unless a
@@ -219,11 +213,6 @@ impl Step {
     /// `job` is the device of the job directory.
     pub fn of(call: Syscall, job: impl FnOnce() -> u64) -> Option<Step> {
         let mut words = vec![call.number as u64];
-        let change = || {
-            details(call)
-                .filter(|_| source(call).is_none_or(|it| is_followed_file(it.fd) || is_systems_file(it.fd)))
-        };
-        let is_opening = call.open_flags().is_some_and(|it| it & (O_CREAT | O_TRUNC) == 0);
         let kind = if is_look(call) {
             words.extend(
                 match call.number {
@@ -242,14 +231,10 @@ impl Step {
                 .map(|it| it as u64),
             );
             Kind::Look
-        } else if !is_opening
-            && let Some((numbers, bytes)) = change()
+        } else if can_be_held(call)
             && let Some(disk) = disk(call, job())
         {
-            words.extend(
-                numbers.iter().map(|&it| call.args[it] as u64).chain(bytes.iter().map(|it| xxh3_64(it))),
-            );
-            words.extend(source(call).map(|it| version(it.fd, b"")).into_iter().chain([disk.into()]));
+            words.extend(details(call).into_iter().chain([disk.into()]));
             words.extend(call.changed_bytes().map(|it| it.1.start));
             Kind::Change
         } else {

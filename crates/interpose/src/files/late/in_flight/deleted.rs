@@ -11,7 +11,7 @@ use crate::files::location::open_path;
 use crate::files::names::Name;
 use crate::files::table::examine;
 use crate::{Session, doubt};
-use libc::{RENAME_EXCHANGE, SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
+use libc::RENAME_EXCHANGE;
 use regrow_shm::{Board, fd};
 use regrow_sys::{Op, Syscall, borrow};
 use regrow_undo::fence::doubt_about_future;
