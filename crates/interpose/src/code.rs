@@ -15,7 +15,7 @@ use regrow_code::{Client, Form, Found, Loaded, Name, loader};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::real_pid;
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Returned, Syscall, buffer, failure};
+use regrow_sys::{Returned, Syscall, buffer, failure, role};
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -81,7 +81,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
 pub fn before_kernel(call: Syscall) -> Option<Returned> {
     let is_at_cwd = call.int(0) == AT_FDCWD;
     match call.number {
-        SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => {
+        SYS_execve if role::is_in_script() && !script::cannot_be_watched(call) => {
             run_kept(call).or_else(|| {
                 Some(
                     with_lists(call, call.path(0).into(), words(call, 1), environment(call, false)).execute(),
@@ -89,7 +89,7 @@ pub fn before_kernel(call: Syscall) -> Option<Returned> {
             })
         }
         SYS_execve => run_child(call),
-        _ if !script::is_watched() || threads::is_rank() => None,
+        _ if !role::is_in_script() || role::is_rank() => None,
         SYS_openat if is_at_cwd && call.int(2) & O_ACCMODE == O_RDONLY => open_script(call),
         // A shell makes sure that a program is there before it runs it.
         SYS_stat | SYS_access => look_for_deleted(call, 0),
@@ -122,7 +122,7 @@ fn read_own_link(call: Syscall, path: usize) -> Option<Returned> {
 /// The path at which the loader finds what `path` stands for. `None` if that is lost.
 fn substitute(path: &[u8]) -> Option<Vec<u8>> {
     let recorded = || threads::enter(Patience::Endless, |session| session.load(path));
-    let is_rank = threads::is_rank();
+    let is_rank = role::is_rank();
     if is_rank
         && threads::is_recorded_thread()
         && let Some(substitute) = turns::enter_for(Step::Call, Patience::Endless, |it| it.load(path))
@@ -285,7 +285,7 @@ fn search_first(mut directories: Vec<Vec<u8>>, environment: &mut Vec<Vec<u8>>) {
 
 fn run_child(call: Syscall) -> Option<Returned> {
     let origin = PROGRAM.get().map(|name| name.origin().as_os_str().as_bytes());
-    (origin.is_some() || script::is_watched() || crate::undoing::others::is_lending()).then_some(())?;
+    (origin.is_some() || role::is_in_script() || role::is_lending()).then_some(())?;
     // The kept program cannot start without the descriptor of its loader.
     let path = origin.filter(|_| is_own_executable(call.path(0))).unwrap_or(call.path(0));
     Some(with_lists(call, path.into(), words(call, 1), environment(call, origin.is_some())).execute())

@@ -12,12 +12,11 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::signals::{self, Action};
-use crate::threads;
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::sleep;
-use regrow_sys::raw;
+use regrow_sys::{raw, role};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::ffi::{CStr, CString};
@@ -121,7 +120,7 @@ pub fn as_shown(action: Action) -> Action {
 
 extern "C" fn on_fault(signal: c_int, info: &siginfo_t, context: &ucontext_t) {
     // SAFETY: it is null, or was leaked.
-    if let Some(paths) = unsafe { PATHS.load(SeqCst).as_ref() }.filter(|_| threads::is_rank()) {
+    if let Some(paths) = unsafe { PATHS.load(SeqCst).as_ref() }.filter(|_| role::is_rank()) {
         let _lifted = lift_limits();
         let _ = leave(paths, info, context);
         Board::inherited().inspect(|board| board.set_fault(signal));

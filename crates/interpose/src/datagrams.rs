@@ -12,9 +12,8 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{Session, files, time};
 use libc::*;
-use regrow_shm::{Board, fd};
 use regrow_sys::process::thread;
-use regrow_sys::{Returned, Syscall, borrow, buffer, halt_by};
+use regrow_sys::{Returned, Role, Syscall, borrow, buffer, halt_by, role};
 use rustix::fs::OFlags;
 use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -35,12 +34,8 @@ const MOST: usize = UIO_MAXIOV as usize;
 
 /// The call's result, if it has been dealt with.
 pub fn route(call: Syscall) -> Option<Returned> {
-    let concerns_us = || {
-        threads::is_open()
-            && files::is_unrecorded(call.int(0))
-            && is_for_datagrams(call)
-            && threads::is_rank()
-    };
+    let concerns_us =
+        || role::is_open() && files::is_unrecorded(call.int(0)) && is_for_datagrams(call) && role::is_rank();
     match call.number {
         // A socket refuses these if they have an offset.
         SYS_preadv2 | SYS_pwritev2 if call.args[3] != usize::MAX => {}
@@ -186,7 +181,7 @@ fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
 /// Notes that a second thread has come to this step, of which each datagram has one before it and one after, unless a
 /// predecessor has got as far. The result is then the thread that did, and its last step. Needs no session.
 fn count_step(thread: usize, number: u64) -> Option<(usize, u64)> {
-    let board = Board(borrow(fd::BOARD));
+    let board = Role::Rank.board();
     let log = Log::of_rank(&board);
     let name = format!("datagrams-{}", log.rank);
     let count = |_| {

@@ -14,7 +14,7 @@ use crate::Session;
 use crate::files::claims::Log;
 use crate::outage::patiently;
 use regrow_shm::Board;
-use regrow_sys::halt_by;
+use regrow_sys::{halt_by, role};
 use rustix::fs::OFlags;
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;
@@ -82,7 +82,7 @@ impl Fence {
 }
 
 fn board() -> Option<Board<BorrowedFd<'static>>> {
-    Board::lent().or_else(Board::inherited).filter(|board| !board.is_dismissed())
+    role::find_board().filter(|board| !board.is_dismissed())
 }
 
 fn in_job_directory<T>(board: &Board<BorrowedFd>, action: impl Fn(&Log) -> Result<T>) -> T {

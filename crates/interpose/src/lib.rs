@@ -63,18 +63,19 @@ pub use gate::collectors::SideStack;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::{divert_counters, wrap_imports};
 pub use regrow_sys::limits::lift_limits;
-pub use regrow_sys::{halt_by, process::thread};
+pub use regrow_sys::{halt_by, process::thread, role::is_rank};
 pub use script::{
     await_lease_of_script, before_change, die_with_parent, is_awaited, note_finalized, take_over_from_tee,
 };
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::notes as thread_notes;
-pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread};
+pub use threads::{Entrance, Patience, Sleep, note_recorded_thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
 
 use regrow_sys::paths::file_name;
+use regrow_sys::role;
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -211,7 +212,7 @@ impl Outside {
     /// After [`Session::before_capture`]: why a rank that was restored from the capture would have to halt.
     pub fn flaw(&self) -> Option<String> {
         match &self.script {
-            _ if !threads::is_open() => Some("cannot have its files recorded".into()),
+            _ if !role::is_open() => Some("cannot have its files recorded".into()),
             script::Script::Kept(Err(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
@@ -254,7 +255,7 @@ impl Session<'_> {
     /// Call when the rank has been restarted or restored.
     pub fn require_recording(&mut self) {
         // A child of `fork` that calls `MPI_Init` has a copy of what was its parent's, and cannot go on with that.
-        if !matches!(DIVERTED.get(), Some(Ok(()))) || self.recorder.has_joined() && !threads::is_open() {
+        if !matches!(DIVERTED.get(), Some(Ok(()))) || self.recorder.has_joined() && !role::is_open() {
             self.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
         }
         self.require_kept_build();
@@ -267,7 +268,7 @@ impl Session<'_> {
 
     /// Another process has become the rank, so this one's calls are its own affair.
     pub fn stop_intercepting(&mut self) {
-        threads::close();
+        regrow_sys::role::set_open(false);
     }
 
     /// Call before a capture, and [`Session::after_capture`] after it.
@@ -284,11 +285,11 @@ impl Session<'_> {
         self.outside.alarm = None;
         self.outside.clocks.note_capture();
         time::freeze();
-        threads::forget_process();
+        role::forget_process();
     }
 
     pub fn after_capture(&mut self, is_restored: bool) {
-        threads::note_process();
+        role::note_process();
         time::thaw(is_restored);
         if is_restored {
             gate::note_process();

@@ -16,7 +16,7 @@ use crate::threads::{self, Patience};
 use crate::{children, code, datagrams, identity, script, time, undoing};
 use libc::*;
 use regrow_sys::table::{BY_LOADER, NUMBERS, is_watched};
-use regrow_sys::{Op, Place, Returned, Syscall, borrow, buffer, failure};
+use regrow_sys::{Op, Place, Returned, Role, Syscall, borrow, buffer, failure, role};
 
 /// The stubs look here before they save any register.
 pub static WATCHED: [bool; NUMBERS] = {
@@ -48,7 +48,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     let op = call.op();
     if op == Op::Start && !children::starts_thread(call) {
         crate::unplaced_output::note();
-        threads::expect_child();
+        role::expect_child();
     }
     if children::rehearsal::is_copy() {
         return children::rehearsal::answer(call).map_or(Routed::Unwatched, Routed::Answered);
@@ -79,12 +79,12 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(result) = code::route(call).or_else(|| identity::answer(call)) {
         return Routed::Answered(result);
     }
-    if call.number == SYS_prlimit64 && script::is_watched() {
+    if call.number == SYS_prlimit64 && role::is_in_script() {
         script::note_limit(call);
     }
     if call.number == SYS_prlimit64
         // A child that shares the rank's memory must leave the rank's limits there.
-        && (threads::is_rank() || !threads::is_open() && (script::is_watched() || undoing::others::is_child()))
+        && (role::is_rank() || !role::is_open() && (role::is_in_script() || role::is_child()))
         && let Some(result) = regrow_sys::limits::answer(call, || identity::getpid())
     {
         return Routed::Answered(result);
@@ -111,10 +111,10 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     }
     files::stdin::before_call(call);
     script::companions::before_printing(call);
-    if script::is_watched() && threads::is_rank() && !threads::is_inside() {
+    if role::is_in_script() && role::is_rank() && !threads::is_inside() {
         crate::Session::before_early_call(call);
     }
-    if (script::is_watched() || undoing::others::is_child()) && !threads::is_rank() {
+    if (role::is_in_script() || role::is_child()) && !role::is_rank() {
         call = files::inventory::with_aliases(call, &mut moved_paths);
         files::lock_gaps::check_for_others(call);
     }
@@ -126,42 +126,42 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     let result = match op {
         _ if let Some(result) = datagrams::route(call) => Some(result),
         _ if let Some(result) = files::sockets::route(call) => Some(result),
-        Op::Send if undoing::others::is_child() => undoing::others::route(call),
-        Op::Send if script::is_watched() && !threads::is_rank() => script::route(call),
+        Op::Send if role::is_child() => undoing::others::route(call),
+        Op::Send if Role::of_helper() == Some(Role::Script) => script::route(call),
         Op::Memory | Op::Sleep | Op::Send | Op::Termination => None,
-        Op::Signal if script::is_watched() && crate::signals::is_wrapped_in_script(call.int(0)) => {
+        Op::Signal if role::is_in_script() && crate::signals::is_wrapped_in_script(call.int(0)) => {
             crate::signals::set_action(call)
         }
-        Op::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
+        Op::Signal if !role::is_rank() => crate::signals::set_bare_action(call),
         Op::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
-        Op::Wait if script::is_watched() => script::route(call),
-        _ if script::is_watched() && !threads::is_rank() => script::route(call),
-        _ if undoing::others::is_child() => undoing::others::route(call),
-        Op::Start if threads::is_rank() => match children::start(call, stack) {
+        Op::Wait if role::is_in_script() => script::route(call),
+        _ if Role::of_helper() == Some(Role::Script) => script::route(call),
+        _ if role::is_child() => undoing::others::route(call),
+        Op::Start if role::is_rank() => match children::start(call, stack) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),
             Start::Live => return Routed::StartsChild,
         },
         _ if let Some(result) = children::use_shared_offset(call) => Some(result),
-        _ if (op == Op::Pipe || op.takes_descriptor()) && pipes::concerns_us(call) && threads::is_rank() => {
+        _ if (op == Op::Pipe || op.takes_descriptor()) && pipes::concerns_us(call) && role::is_rank() => {
             pipes::route(call)
         }
-        Op::Clock if threads::is_rank() => time::answer(call),
+        Op::Clock if role::is_rank() => time::answer(call),
         _ => answer(call),
     };
     if result == Some(undoing::redirects::FOLLOW_AGAIN) {
         return route(asked, stack);
     }
-    let is_recorded = result.is_some() && threads::is_rank();
+    let is_recorded = result.is_some() && role::is_rank();
     let result = result.or_else(|| identity::translate_thread(call));
     let mut result = result.or_else(|| code::before_kernel(call));
-    if result.is_none() && (threads::is_open() || script::is_watched()) {
+    if result.is_none() && (role::is_open() || role::is_in_script()) {
         result = script::companions::rest_in(call)
             .or_else(|| time::wait_through_checkpoints(call))
             .or_else(|| time::transfer_through_checkpoints(call));
     }
-    if matches!(op, Op::Open { .. }) && threads::is_rank() && !threads::is_inside() {
+    if matches!(op, Op::Open { .. }) && role::is_rank() && !threads::is_inside() {
         // Any path, recorded or not, can lead to a channel that a child has.
         let fd = *result.get_or_insert_with(|| call.execute()) as i32;
         if fd >= 0 && files::is_unrecorded(fd) {
@@ -194,12 +194,12 @@ fn answer(call: Syscall) -> Option<Returned> {
     let op = call.op();
     if op.takes_descriptor() && !files::concerns_us(call) {
         // Regrow lists the processes too, to learn who else has a scratch file or a semaphore.
-        let is_listing = matches!(op, Op::List(_)) && threads::is_rank() && !threads::is_inside();
+        let is_listing = matches!(op, Op::List(_)) && role::is_rank() && !threads::is_inside();
         return is_listing.then(|| script::ids::list_in_rank(call))?;
     }
     match op {
         Op::Loader | Op::Clock | Op::Start | Op::Pipe => None,
-        _ if !threads::is_rank() => None,
+        _ if !role::is_rank() => None,
         Op::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))

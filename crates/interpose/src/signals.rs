@@ -26,7 +26,7 @@ use regrow_shm::Board;
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::{raise, real_pid, sleep, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, end_incarnation, failure, raw};
+use regrow_sys::{Returned, Role, Syscall, end_incarnation, failure, raw, role};
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
 use std::ffi::CStr;
@@ -117,7 +117,7 @@ pub fn is_failure(signal: c_int, info: &siginfo_t) -> bool {
             && handler_of(signal) == handler_of(SIGSEGV);
     let is_outsider = |(pid, _)| Board::inherited().is_some_and(|board| !is_of_job(&board, pid));
     let is_memory_error = signal == SIGBUS && matches!(info.si_code, BUS_MCEERR_AR | BUS_MCEERR_AO);
-    (is_memory_error || is_fatal && sender(info).is_some_and(is_outsider)) && threads::is_rank()
+    (is_memory_error || is_fatal && sender(info).is_some_and(is_outsider)) && role::is_rank()
 }
 
 pub fn die_of(signal: c_int) {
@@ -136,15 +136,15 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     core_file::before_handler(signal);
     let sender = sender(details).filter(|&(pid, _)| pid != real_pid());
     // Slurm signals every process of a step, so the daemon has it too, and passes it on in a way that can be replayed.
-    if regrow_shm::USER_SIGNALS.contains(&signal) && sender.is_some_and(is_slurm) && threads::is_rank() {
+    if regrow_shm::USER_SIGNALS.contains(&signal) && sender.is_some_and(is_slurm) && role::is_rank() {
         return;
     }
     match sender {
-        Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
+        Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !role::is_rank() => {
             admit_termination(signal, sender)
         }
         // A batch system may give notice with any signal, and a trap may then end the program before it is done.
-        Some((pid, _)) if is_wrapped_in_script(signal) && script::is_watched() && !threads::is_rank() => {
+        Some((pid, _)) if is_wrapped_in_script(signal) && Role::of_helper() == Some(Role::Script) => {
             if let Some(board) = Board::inherited().filter(|board| !is_of_job(board, pid)) {
                 board.note_script_signalled();
             }
@@ -161,7 +161,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     }
     crate::unplaced_output::note();
     let may_end = signal == SIGTERM || DUMPING.contains(&signal);
-    let is_held = may_end && sender.is_some() && threads::is_rank();
+    let is_held = may_end && sender.is_some() && role::is_rank();
     if is_held {
         last_words::hold();
     }
@@ -197,7 +197,7 @@ fn is_forgiven(signal: c_int) -> bool {
 
 fn mark(signal: c_int, sender: Option<Sender>) {
     let is_anothers = sender.is_some_and(|(pid, _)| pid != real_pid());
-    if is_anothers && !UNMARKED.contains(&signal) && threads::is_rank() {
+    if is_anothers && !UNMARKED.contains(&signal) && role::is_rank() {
         if matches!(signal, SIGHUP | SIGINT) {
             without_signals(|| {
                 sleep(SHUTDOWN);
@@ -258,7 +258,7 @@ pub fn carry_termination() {
 
 /// Returns if the program may act on this `SIGTERM`, or on what counts as one.
 fn admit_termination(signal: c_int, (pid, user): Sender) {
-    let Some(board) = Board::inherited().filter(|_| threads::is_rank() || script::is_watched()) else {
+    let Some(board) = Board::inherited().filter(|_| role::is_rank() || role::is_in_script()) else {
         return;
     };
     // A script may end a helper of its own, and give it little time.
@@ -276,7 +276,7 @@ fn admit_termination(signal: c_int, (pid, user): Sender) {
             return;
         }
         // A wrapper may pass the signal on as its own, or skip its last lines. A helper beside a running rank can do neither.
-        if threads::is_rank() || board.has_rank_left() || board.rank_process().is_none_or(is_descendant) {
+        if role::is_rank() || board.has_rank_left() || board.rank_process().is_none_or(is_descendant) {
             board.note_terminated();
         }
     });
@@ -322,7 +322,7 @@ fn sender_of_pending() -> Option<Sender> {
 /// Notes a signal of [`ENDING`] that this call sends, and makes the call if the program may take a signal by it without a handler.
 pub fn watch_termination(call: Syscall) -> Option<Returned> {
     let has_term = |at| call.input::<u64>(at).is_some_and(|set| set >> (SIGTERM - 1) & 1 == 1);
-    let is_watched = || threads::is_rank() || script::is_watched();
+    let is_watched = || role::is_rank() || role::is_in_script();
     match call.number {
         SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo if ENDING.contains(&call.int(1)) => note_terminator(),
         SYS_tgkill | SYS_rt_tgsigqueueinfo if ENDING.contains(&call.int(2)) => note_terminator(),
@@ -382,7 +382,7 @@ pub fn interrupt_sleep(call: Syscall) -> Option<Returned> {
         SYS_clock_nanosleep => (call.int(1) & TIMER_ABSTIME == 0).then_some(2),
         _ => return None,
     };
-    match threads::is_rank().then(threads::before_sleep)? {
+    match role::is_rank().then(threads::before_sleep)? {
         threads::Sleep::Interrupted => {}
         threads::Sleep::Needless
             if call.number == SYS_clock_nanosleep

@@ -1,4 +1,4 @@
-//! Who is calling: the thread whose clock readings are recorded, another of the rank's, or a child.
+//! Which thread's clock readings are recorded, and how each thread gets its turn with the receipts.
 
 pub mod lookups;
 pub mod names;
@@ -9,11 +9,12 @@ pub mod values;
 
 use crate::Session;
 use regrow_sys::limits::lift_limits;
-use regrow_sys::process::{real_pid, sleep, thread};
+use regrow_sys::process::{sleep, thread};
+use regrow_sys::role;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// How long to wait for another thread's turn with the receipts to end.
@@ -46,13 +47,9 @@ pub enum Sleep {
 }
 
 static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
-static IS_OPEN: AtomicBool = AtomicBool::new(false);
 static RECORDED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// An address on the stack of whoever last had a session.
 static ENTERED_AT: AtomicUsize = AtomicUsize::new(0);
-/// The rank's real pid, or zero while a capture may be about to change it.
-static PROCESS: AtomicI32 = AtomicI32::new(0);
-static HAS_HAD_CHILD: AtomicBool = AtomicBool::new(false);
 
 /// The thread that is ending the process, if one is.
 static EXITING_THREAD: AtomicUsize = AtomicUsize::new(0);
@@ -69,41 +66,14 @@ pub fn is_recorded_thread() -> bool {
 
 pub fn open(entrance: Entrance) {
     extern "C" fn in_child() {
-        close();
+        role::set_open(false);
     }
     ENTRANCE.get_or_init(|| entrance);
     note_recorded_thread();
-    note_process();
+    role::note_process();
     // SAFETY: the handler lives as long as the process, since this library is never unloaded.
     unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
-    IS_OPEN.store(true, Release);
-}
-
-pub fn close() {
-    IS_OPEN.store(false, Release);
-}
-
-/// True in the rank, and in a child that shares its memory until it calls `exec`.
-pub fn is_open() -> bool {
-    IS_OPEN.load(Acquire)
-}
-
-/// True in the rank alone. That costs a system call once it has had a child.
-pub fn is_rank() -> bool {
-    is_open() && (!HAS_HAD_CHILD.load(Relaxed) || [0, real_pid()].contains(&PROCESS.load(Relaxed)))
-}
-
-/// Call before another process may get this one's memory, or a copy of it.
-pub fn expect_child() {
-    HAS_HAD_CHILD.store(true, Relaxed);
-}
-
-pub fn note_process() {
-    PROCESS.store(real_pid(), Relaxed);
-}
-
-pub fn forget_process() {
-    PROCESS.store(0, Relaxed);
+    role::set_open(true);
 }
 
 pub fn is_inside() -> bool {
@@ -133,7 +103,7 @@ pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Sessio
     if lookups::is_under_way() {
         return None;
     }
-    while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && is_rank() {
+    while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && role::is_rank() {
         sleep(Duration::from_secs(1));
     }
     let (mut action, mut result) = (Some(action), None);

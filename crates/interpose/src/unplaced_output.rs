@@ -5,8 +5,7 @@
 //! lives across a call may tell the main one when to print.
 
 use crate::threads;
-use regrow_shm::{Board, fd};
-use regrow_sys::borrow;
+use regrow_sys::{Role, role};
 use rustix::fs::{Dir, DirEntry, Mode, OFlags};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
@@ -18,8 +17,8 @@ const MOST_LOOKS: u32 = 32;
 
 /// Call before such a thread, child or handler can print.
 pub fn note() {
-    if !HAS_TOLD.load(SeqCst) && threads::is_rank() {
-        Board(borrow(fd::BOARD)).note_unplaced_output();
+    if !HAS_TOLD.load(SeqCst) && role::is_rank() {
+        Role::Rank.board().note_unplaced_output();
         HAS_TOLD.store(true, SeqCst);
     }
 }
@@ -35,7 +34,7 @@ pub fn note_acting_thread() {
 /// Call before each call that may have a number, in a process that has had threads.
 pub fn note_call_among_threads() {
     let is_alone = || LOOKS.fetch_add(1, SeqCst) < MOST_LOOKS && count_threads() == Some(1);
-    if !HAS_TOLD.load(SeqCst) && threads::is_open() && !is_alone() {
+    if !HAS_TOLD.load(SeqCst) && role::is_open() && !is_alone() {
         note();
     }
 }

@@ -15,7 +15,7 @@ pub use tracer::serve_if_summoned;
 use crate::code::{library_in, words};
 use crate::files::this_host;
 use crate::outage::others::look_before;
-use crate::undoing::others::{is_child, keep_unseen};
+use crate::undoing::others::keep_unseen;
 use libc::*;
 use regrow_code::unwatched::{gains_privilege, ignores_preload, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
@@ -23,7 +23,7 @@ use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, show};
 use regrow_sys::process::real_pid;
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Syscall, halt_by};
+use regrow_sys::{Syscall, halt_by, role};
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -98,7 +98,7 @@ pub fn before(board: &Board<BorrowedFd>, call: Syscall) {
                     crate::script::doubt_log(own, &program);
                     note_program(board, &program);
                 }
-            } else if crate::threads::is_rank() && rustix::fs::access(&program[..], Access::EXEC_OK).is_ok() {
+            } else if role::is_rank() && rustix::fs::access(&program[..], Access::EXEC_OK).is_ok() {
                 crate::script::doubt_log(own, &program);
             }
         }
@@ -122,11 +122,7 @@ fn may_be_traced(board: &Board<BorrowedFd>, exec: Syscall, program: &[u8]) -> bo
     let is_left_alone = has("REGROW_RANK=") && !has("LD_PRELOAD=")
         || is_trusted(board, program) && !is_logged(1) && !is_logged(2);
     let is_first = board.first_process() == Some(real_pid() as u32);
-    !(is_left_alone
-        || is_first
-        || crate::threads::is_rank()
-        || board.is_dismissed()
-        || gains_privilege(program))
+    !(is_left_alone || is_first || role::is_rank() || board.is_dismissed() || gains_privilege(program))
 }
 
 fn note_program(board: &Board<BorrowedFd>, program: &[u8]) {
@@ -135,7 +131,7 @@ fn note_program(board: &Board<BorrowedFd>, program: &[u8]) {
 
 /// This process is unwatched from now on, be it the rank, its script or a child. `deed` follows the program's name.
 pub fn begin(deed: &str) {
-    let Some(board) = Board::lent().filter(|_| is_child()).or_else(Board::inherited) else { return };
+    let Some(board) = Board::lent().filter(|_| role::is_child()).or_else(Board::inherited) else { return };
     note_deed(&board, deed);
 }
 

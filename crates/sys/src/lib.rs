@@ -16,8 +16,10 @@ mod op;
 pub mod paths;
 pub mod process;
 pub mod procfs;
+pub mod role;
 pub mod table;
 
 pub use call::{Returned, Syscall, at, borrow, buffer, failure, raw, returned};
 pub use halt::{end_incarnation, halt_by};
 pub use op::{Edited, End, Filled, Look, Made, Op, Place, Target, Transfer, opens_for_change};
+pub use role::Role;

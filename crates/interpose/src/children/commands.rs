@@ -13,6 +13,7 @@ use crate::threads::{self, Patience};
 use crate::time::Used;
 use crate::undoing::others::has_descendants;
 use regrow_sys::limits::imposed;
+use regrow_sys::role;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 type System = unsafe extern "C" fn(*const c_char) -> c_int;
@@ -25,7 +26,7 @@ unsafe extern "C" fn system(command: *const c_char) -> c_int {
             command,
         )
     };
-    if command.is_null() || !threads::is_rank() {
+    if command.is_null() || !role::is_rank() {
         return run();
     }
     // SAFETY: a command is a string.
@@ -42,7 +43,7 @@ type Spawn =
 
 /// Replay starts no child, so it would not notice that it had asked for another. This puts the words in a receipt.
 fn vouch_for(words: impl Iterator<Item = *const c_char>) {
-    if threads::is_rank() {
+    if role::is_rank() {
         // SAFETY: the callers pass the strings of a command.
         let strings = words.flat_map(|word| unsafe { CStr::from_ptr(word) }.to_bytes_with_nul());
         let question = Question::new(libc::SYS_execveat, &Vec::from_iter(strings.copied()));

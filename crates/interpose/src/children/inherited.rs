@@ -8,7 +8,7 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::{SYS_getdents64, SYS_lseek, SYS_read};
 use regrow_sys::process::thread;
-use regrow_sys::{Op, Returned, Syscall, Transfer, borrow, buffer, procfs};
+use regrow_sys::{Op, Returned, Syscall, Transfer, borrow, buffer, procfs, role};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
@@ -73,7 +73,7 @@ pub fn use_shared_offset(call: Syscall) -> Option<Returned> {
         Op::Copy { from, .. } => from.fd,
         _ => return None,
     };
-    let is_programs = files::is_unrecorded(fd) && threads::is_rank() && !threads::is_inside();
+    let is_programs = files::is_unrecorded(fd) && role::is_rank() && !threads::is_inside();
     if !is_programs || !is_shared(Offsets::of(fd)?.1) {
         return None;
     } else if !threads::is_recorded_thread() || !matches!(call.number, SYS_read | SYS_lseek | SYS_getdents64)

@@ -35,7 +35,7 @@ use pipes::Given;
 use printing::Diverted;
 use regrow_protocol::rank::Recalled;
 use regrow_sys::limits::impose_on_child;
-use regrow_sys::{Returned, Syscall, borrow};
+use regrow_sys::{Returned, Role, Syscall, role};
 use rehearsal::Rehearsed;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -142,7 +142,7 @@ pub fn begin_in_shared_memory() {
 
 /// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
 pub fn is_unannounced(call: Syscall) -> bool {
-    flags_of(call) & CLONE_THREAD == 0 && !crate::undoing::others::is_lending()
+    flags_of(call) & CLONE_THREAD == 0 && !role::is_lending()
 }
 
 /// `stack` is the program's stack pointer.
@@ -208,10 +208,10 @@ pub fn is_starting_child() -> bool {
 
 /// Some process is about to exit or to call `exec`, which may be a child of `vfork`.
 pub fn note_leaving(call: Syscall) {
-    let is_ranks_child = threads::is_open() && !threads::is_rank();
+    let is_ranks_child = role::is_open() && !role::is_rank();
     if call.number == SYS_exit_group {
         HAS_GIVEN_UP.fetch_or(is_ranks_child && is_starting_child(), Release);
-    } else if IS_RANKS_IMAGE.load(Relaxed) && crate::undoing::others::is_child() {
+    } else if IS_RANKS_IMAGE.load(Relaxed) && role::is_child() {
         rehearsal::note_command(call);
     }
     // The C library makes the shell of `system` while its caller is inside Regrow, so that begins unseen.
@@ -364,7 +364,7 @@ impl Session<'_> {
             self.give_trail(self.outside.children.starting.1.family, head, first.is_some());
             self.outside.children.loan = self.await_lease_for_child();
             if runs_beside {
-                let board = regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD));
+                let board = Role::Child.board();
                 crate::unwatched::note_deed(&board, "started a process that runs beside it in its memory");
             }
             self.outside.children.is_repeatable = head.is_some();
@@ -444,7 +444,7 @@ impl Session<'_> {
         // `execvp` tries one path after another, and the loan for the last must not end this one.
         self.outside.children.loan = None;
         self.outside.children.loan = self.await_lease_for_child();
-        let board = regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD));
+        let board = Role::Child.board();
         crate::unwatched::before(&board, call);
         crate::undoing::others::keep_for(&board, call);
     }
@@ -469,7 +469,7 @@ impl Session<'_> {
         let question = Question::about(SYS_wait4, pid as usize);
         self.require_trail_followed(child.lent.family);
         if let Some(rehearsed) = child.command {
-            let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+            let board = Role::Rank.board();
             let command = self.remember(question, |_| rehearsal::command_of(&board, child.lent.family));
             if child.printed.is_none() && command.is_some() && command != rehearsed {
                 crate::doubt::note(

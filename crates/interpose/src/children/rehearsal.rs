@@ -6,9 +6,9 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use libc::*;
-use regrow_shm::{Board, fd};
+use regrow_shm::Board;
 use regrow_sys::masks::without_signals;
-use regrow_sys::{Returned, Syscall, borrow, failure, procfs};
+use regrow_sys::{Returned, Role, Syscall, failure, procfs};
 use std::io::Write;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -39,7 +39,7 @@ fn digest(exec: Syscall) -> u32 {
 
 /// In a child that still runs the rank's program, before its `exec`. It may try the same words at many paths.
 pub fn note_command(exec: Syscall) {
-    let (board, digest) = (Board(borrow(fd::LENT_BOARD)), digest(exec).into());
+    let (board, digest) = (Role::Child.board(), digest(exec).into());
     if let Ok(family) = crate::undoing::others::own_family()
         && board.command(family)[0] <= family
     {

@@ -4,8 +4,8 @@
 
 use super::printing::ASIDE;
 use libc::*;
-use regrow_sys::Syscall;
 use regrow_sys::masks::without_signals;
+use regrow_sys::{Syscall, role};
 use rustix::fs::MemfdFlags;
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
 use rustix::pipe::{PipeFlags, SpliceFlags, splice};
@@ -75,7 +75,7 @@ impl Relay {
     /// is such a process. Those bytes are not recorded, so a replay that should have had them is found to diverge.
     pub fn pass_on_the_rest(self) -> bool {
         if self.has_writers {
-            crate::threads::expect_child();
+            role::expect_child();
             let fork = || raw(SYS_clone, [0; 4]);
             let parent = without_signals(|| {
                 let parent = fork();

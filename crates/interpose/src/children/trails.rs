@@ -3,8 +3,7 @@
 use crate::Session;
 use crate::files::claims::{Key, key};
 use crate::files::trail;
-use regrow_shm::{Board, fd};
-use regrow_sys::borrow;
+use regrow_sys::Role;
 use serde::{Deserialize, Serialize};
 
 /// What the receipt that announces a child says of its trail.
@@ -18,7 +17,7 @@ pub struct Trailhead {
 impl Session<'_> {
     /// Live. `None` if the job directory cannot be used, which a command can do without.
     pub(super) fn new_trailhead(&self) -> Option<Trailhead> {
-        let id = key(&(self.recorder.position(), Board(borrow(fd::BOARD)).incarnation()));
+        let id = key(&(self.recorder.position(), Role::Rank.board().incarnation()));
         Some(Trailhead { home: self.home_of_fences()?, id })
     }
 
@@ -37,14 +36,14 @@ impl Session<'_> {
     /// Live: the child has ended.
     pub(super) fn require_trail_followed(&self, family: u64) {
         if self.outside.children.trailed == Some(family) {
-            trail::require_caught_up(&Board(borrow(fd::BOARD)));
+            trail::require_caught_up(&Role::Rank.board());
         }
     }
 
     /// All that the child has left is in receipts.
     pub(super) fn take_back_trail(&mut self, family: u64) {
         if self.outside.children.trailed.take_if(|it| *it == family).is_some() {
-            trail::discard(&Board(borrow(fd::BOARD)), || self.recorder.await_lease());
+            trail::discard(&Role::Rank.board(), || self.recorder.await_lease());
         }
     }
 }

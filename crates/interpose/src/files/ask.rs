@@ -8,7 +8,7 @@ use crate::route::renumbering::{recount_links, renumber};
 use crate::session::Question;
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use regrow_sys::{Filled, Returned, Syscall, borrow, buffer};
+use regrow_sys::{Filled, Returned, Role, Syscall, borrow, buffer};
 use std::os::fd::RawFd;
 
 /// A question, and the open files that have to be there for it to be asked live.
@@ -72,7 +72,7 @@ impl Session<'_> {
                     Filled::Counted(_) => room.min(result as usize),
                 };
                 session.wait_out("read JOB/undo", |_| {
-                    let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+                    let board = Role::Rank.board();
                     crate::undoing::times::show(&board, call.number, &mut answer[..len])
                 });
                 let table = &mut session.outside.files.table;

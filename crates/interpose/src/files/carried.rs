@@ -11,9 +11,9 @@ use super::scratch::Attributes;
 use super::table::{Found, Version, examine, version_of};
 use crate::Session;
 use crate::session::Question;
-use regrow_shm::{Board, fd};
+use regrow_shm::Board;
 use regrow_sys::paths::{moved, parent, show};
-use regrow_sys::{Edited, Op, Syscall, borrow};
+use regrow_sys::{Edited, Op, Role, Syscall};
 use regrow_undo::identity::FileId;
 use regrow_undo::own_disks::{Author, Change, Standing, plain_name};
 use rustix::fs::{self, CWD, Mode, OFlags};
@@ -26,7 +26,7 @@ const MOST_BYTES: u64 = 32 << 20;
 const MOST_FILES: usize = 1024;
 
 fn board() -> Board<BorrowedFd<'static>> {
-    Board(borrow(fd::BOARD))
+    Role::Rank.board()
 }
 
 struct Copy {

@@ -21,7 +21,7 @@ use regrow_sys::limits::repeat_signal;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::proc_path;
-use regrow_sys::{Edited, Op, Returned, Syscall, Target, at, borrow};
+use regrow_sys::{Edited, Op, Returned, Role, Syscall, Target, at};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -226,7 +226,7 @@ impl Session<'_> {
 
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
-        super::await_resumed_ranks(&regrow_shm::Board(borrow(regrow_shm::fd::BOARD)), call);
+        super::await_resumed_ranks(&Role::Rank.board(), call);
         self.require_no_intruder_for(call);
         // Only known kinds of file system give such proof.
         let is_on_server = |name: &Name| name.directory.id.is_proof() && name.directory.host.is_none();

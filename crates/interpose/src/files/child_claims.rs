@@ -15,12 +15,11 @@ use super::location::Location;
 use super::names::Name;
 use super::table::Inode;
 use libc::*;
-use regrow_shm::{Board, fd};
 use regrow_sys::changes::is_writable;
 use regrow_sys::paths::{MOST_LINKS, join};
 use regrow_sys::process::{real_pid, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Place, Syscall, Target, Transfer, borrow};
+use regrow_sys::{Op, Place, Role, Syscall, Target, Transfer, borrow};
 use rustix::io::Result;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -49,7 +48,7 @@ fn with_threads<T>(action: impl FnOnce(&mut BTreeMap<i32, Held>) -> T) -> Option
 
 /// The log, and what this process's family is called there.
 fn family() -> Result<(Log, String)> {
-    let board = Board(borrow(fd::LENT_BOARD));
+    let board = Role::Child.board();
     let name = format!("{}.{}", board.rank(), crate::undoing::others::own_family()?);
     Ok((Log::of_children(board.claims()), name))
 }

@@ -10,9 +10,8 @@ use super::table::{File, Found, Kind, State, version};
 use crate::Session;
 use crate::outage::patiently;
 use libc::{O_ACCMODE, O_APPEND, O_RDONLY, O_WRONLY};
-use regrow_shm::{Board, fd};
-use regrow_sys::borrow;
 use regrow_sys::paths::{join, parent, start_of_last};
+use regrow_sys::{Role, borrow};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, RawFd};
@@ -40,7 +39,7 @@ impl Holder {
 
 /// All the file's holders. `joining` is added first, so that of two who come at once, one sees the other.
 fn holders(found: &Found, joining: Option<Holder>) -> Option<Vec<Holder>> {
-    let board = Board(borrow(fd::BOARD));
+    let board = Role::Rank.board();
     let (mut log, name) = (Log::of_rank(&board), format!("{:x}", found.at.key()).into_bytes());
     log.directory = join(parent(&board.undo()), b"deleted");
     let read = || Ok(frames::<Holder>(&mut log.read(&name, u64::MAX)?.unwrap_or_default().0));
@@ -126,7 +125,7 @@ impl Session<'_> {
         let is_new = |file: &File| file.state != State::Scratch && file.remains.is_some() && !file.is_copy;
         // A capture that came late may have found it deleted after the cut. The resume has then brought it back for all ranks.
         for fd in self.outside.files.table.select(is_new) {
-            let (undo, id) = (Board(borrow(fd::BOARD)).undo(), self.outside.files.table[fd].found.at.id);
+            let (undo, id) = (Role::Rank.board().undo(), self.outside.files.table[fd].found.at.id);
             if self.in_job_directory(|_| regrow_undo::was_remade(&undo, id)) {
                 let file = &mut self.outside.files.table[fd];
                 (file.is_lost, file.remains) = (false, None);

@@ -11,8 +11,7 @@ use crate::outage::patiently;
 use crate::undoing::{complaint, others};
 use crate::{Session, children};
 use libc::*;
-use regrow_shm::{Board, fd};
-use regrow_sys::{Edited, Look, Op, Returned, Syscall, Transfer, borrow, halt_by};
+use regrow_sys::{Edited, Look, Op, Returned, Role, Syscall, Transfer, borrow, halt_by, role};
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -60,8 +59,8 @@ fn is_transient(call: Syscall) -> Option<bool> {
 
 /// Comes before each call that is made from inside Regrow. The result is the call's, if that has been dealt with.
 pub fn before_call(call: Syscall) -> Option<Returned> {
-    let is_transient = is_transient(call).filter(|_| crate::threads::is_rank())?;
-    let board = Board(borrow(fd::BOARD));
+    let is_transient = is_transient(call).filter(|_| role::is_rank())?;
+    let board = Role::Rank.board();
     let mut log = Log::new((board.rank(), 0));
     log.directory = board.claims();
     fence::raise(Fence::Handler, &why_fenced());

@@ -9,10 +9,10 @@ use super::location::{THOROUGH, open_path, reopen};
 use super::table::{Found, Kind, State, Version};
 use crate::Session;
 use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
-use regrow_shm::{Board, clock, fd};
-use regrow_sys::borrow;
+use regrow_shm::clock;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, parent};
+use regrow_sys::{Role, borrow};
 use regrow_undo::identity::is_hidden;
 use regrow_undo::inputs::{Input, SMALL};
 use regrow_undo::own_disks::Lists;
@@ -41,7 +41,7 @@ pub struct Inputs {
 }
 
 fn job() -> PathBuf {
-    OsStr::from_bytes(parent(&Board(borrow(fd::BOARD)).undo())).into()
+    OsStr::from_bytes(parent(&Role::Rank.board().undo())).into()
 }
 
 fn is_past((seconds, nanoseconds): (i64, u32)) -> bool {
@@ -137,7 +137,7 @@ impl Session<'_> {
 
     /// The same for a file on another computer's own disk, whose list must prove that the job has not changed it there.
     pub(super) fn find_staged_input(&mut self, found: &Found) -> Option<OwnedFd> {
-        let (host, board) = (found.input.and(found.at.host)?, Board(borrow(fd::BOARD)));
+        let (host, board) = (found.input.and(found.at.host)?, Role::Rank.board());
         let is_unchanged = |lists: &mut Lists| {
             lists.follow().map(|()| lists.knows(host) && lists.lost_at(&found.at.path).is_none())
         };

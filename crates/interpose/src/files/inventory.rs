@@ -18,7 +18,7 @@ use regrow_shm::Board;
 use regrow_sys::paths::{MOST_LINKS, join, parent, show, start_of_last};
 use regrow_sys::process::{is_command, real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Edited, End, Made, Op, Place, Syscall, Transfer, at, borrow, halt_by};
+use regrow_sys::{Edited, End, Made, Op, Place, Syscall, Transfer, at, borrow, halt_by, role};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
@@ -71,7 +71,7 @@ pub(super) fn with_lists<T>(
 
 /// Whether this is a script that may change a file after a capture has read it, and not list that again.
 fn is_beside_rank(board: &Board<BorrowedFd>) -> bool {
-    crate::script::is_watched() && board.rank_process().is_some()
+    role::is_in_script() && board.rank_process().is_some()
 }
 
 pub(super) fn new_helped() -> u64 {
@@ -79,7 +79,7 @@ pub(super) fn new_helped() -> u64 {
 }
 
 fn author(board: &Board<BorrowedFd>) -> Author {
-    let helped = if crate::threads::is_rank() { 0 } else { new_helped() };
+    let helped = if role::is_rank() { 0 } else { new_helped() };
     if is_beside_rank(board) { Author::Others } else { Author::Rank { rank: board.rank(), helped } }
 }
 

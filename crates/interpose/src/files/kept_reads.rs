@@ -10,8 +10,8 @@
 use super::claims::Log;
 use crate::Session;
 use regrow_protocol::receipt::Call;
-use regrow_shm::{Board, clock, fd};
-use regrow_sys::borrow;
+use regrow_shm::{Board, clock};
+use regrow_sys::Role;
 use regrow_sys::paths::{join, parent};
 use regrow_sys::process::sleep;
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags};
@@ -51,7 +51,7 @@ pub struct KeptReads {
 }
 
 fn board() -> Board<std::os::fd::BorrowedFd<'static>> {
-    Board(borrow(fd::BOARD))
+    Role::Rank.board()
 }
 
 fn store() -> Log {

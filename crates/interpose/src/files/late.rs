@@ -31,11 +31,11 @@ use crate::Session;
 use crate::outage::patiently;
 use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_pwrite64};
 use regrow_protocol::halt::MAY_BE_WRONG;
-use regrow_shm::{Board, clock, fd};
+use regrow_shm::{Board, clock};
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::process::{sleep, thread_id};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Returned, Syscall, borrow};
+use regrow_sys::{Op, Returned, Role, Syscall, borrow, role};
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
 use serde::{Deserialize, Serialize};
@@ -239,7 +239,7 @@ pub fn note_unseen_reads(call: Syscall) {
         _ => call.open_flags(),
     };
     if flags.is_some_and(|flags| flags & O_NOATIME != 0)
-        && let Some(board) = Board::lent().or_else(Board::inherited)
+        && let Some(board) = role::find_board()
     {
         let _ = patiently(|_| Log::of_rank(&board).open(UNSEEN_READS, OFlags::empty()));
     }
@@ -255,7 +255,7 @@ impl Session<'_> {
             claims.iter().any(|claim| [it.at.key(), key(&(it.at.id, TIMES))].contains(&claim.key))
         };
         self.outside.files.remade.watched.retain(|it| !is_changed(it));
-        let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+        let board = Role::Rank.board();
         match super::inventory::Election::of(&board, call) {
             Some(election) => election.hold(&board, self.recorder.cut(), self.outside.files.remade.is_due),
             None => self.execute_write(call, claims),
@@ -424,7 +424,7 @@ impl Session<'_> {
     }
 
     fn require_no_late_helper(&mut self) {
-        let board = Board(borrow(fd::BOARD));
+        let board = Role::Rank.board();
         let (log, rank, own) = (helpers_log(&board), format!("{}.", board.rank()), helpers_prefix(&board));
         let late = self.in_job_directory(|_| {
             let names = log.list(b".")?;

@@ -7,8 +7,8 @@ use super::own_disk::own_host;
 use super::table::{File, Found, Kind, State, examine, inode_of};
 use crate::Session;
 use regrow_shm::Board;
-use regrow_sys::Syscall;
 use regrow_sys::paths::{join, parent, show};
+use regrow_sys::{Syscall, role};
 use regrow_undo::copies::{self, Fates};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
@@ -37,7 +37,7 @@ fn computer() -> Vec<u8> {
 
 /// Fails as in an outage if another job's directory, or another user's, has taken the place of this job's.
 pub fn require_own_directory() -> rustix::io::Result<()> {
-    let Some(board) = Board::lent().or_else(Board::inherited) else { return Ok(()) };
+    let Some(board) = role::find_board() else { return Ok(()) };
     check_of_directory(&board)?(parent(&board.undo()))
 }
 

@@ -11,11 +11,11 @@ use super::file_times::{FileTime, SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, inode_of, time_of, version, version_of};
 use crate::{Session, doubt};
-use regrow_shm::{Board, fd};
+use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, show};
 use regrow_sys::process::sleep;
-use regrow_sys::{Place, Syscall, at, borrow, halt_by};
+use regrow_sys::{Place, Role, Syscall, at, borrow, halt_by, role};
 use regrow_undo::identity::status_with_true_times;
 use regrow_undo::inputs::Input;
 use rustix::fs::{Mode, OFlags, Statx};
@@ -110,7 +110,7 @@ fn changes_to_inode(at: &Location) -> Vec<Claim> {
 /// As it was before a resume put the file back.
 fn time_of_change(status: &Statx) -> Result<FileTime> {
     let time = (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
-    let board = Board::lent().or_else(Board::inherited).filter(|it| it.rolled_back().contains(&time.0));
+    let board = role::find_board().filter(|it| it.rolled_back().contains(&time.0));
     let shown = |board: Board<_>| regrow_undo::Moment::Change.shown(status.stx_ino, time, &board.undo());
     board.map_or(Ok(time), shown).map(|(seconds, nanoseconds)| FileTime::new(seconds, nanoseconds))
 }
@@ -242,7 +242,7 @@ pub fn check_for_others(call: Syscall) {
     if flags.is_none() && !super::paths::is_recorded_change(call, place) {
         return;
     }
-    let Some(board) = Board::lent().or_else(Board::inherited).filter(Board::has_lock_gaps) else { return };
+    let Some(board) = role::find_board().filter(Board::has_lock_gaps) else { return };
     let (mut log, _lifted) = (Log::of_rank(&board), lift_limits());
     log.incarnation = board.incarnation();
     let check = |_| {
@@ -335,7 +335,7 @@ impl Session<'_> {
 
     /// Live. Tells the rank's children and its script of all its gaps.
     pub(super) fn publish_gaps(&mut self) {
-        let board = Board(borrow(fd::BOARD));
+        let board = Role::Rank.board();
         let (files, mut all) = (&mut self.outside.files, History::default());
         let of_script = files.script_files.iter().map(|it| &it.history);
         for history in

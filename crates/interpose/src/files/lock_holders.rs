@@ -17,7 +17,7 @@ use regrow_shm::{Board, clock, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::process::sleep;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Role, Syscall, borrow};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::{Errno, Result};
 use rustix::process::{Flock, FlockType, PidfdFlags, Signal};
@@ -34,7 +34,7 @@ pub const STILL_HELD: &str = "a rank that was replaced on a paused or lost machi
     that machine, or have the file server drop its locks";
 
 fn board() -> Board<BorrowedFd<'static>> {
-    Board::lent().unwrap_or(Board(borrow(fd::BOARD)))
+    Board::lent().unwrap_or(Role::Rank.board())
 }
 
 fn put_at_holder(file: RawFd) {
@@ -53,7 +53,7 @@ fn holders(board: &Board<BorrowedFd>) -> (Log, u32) {
 
 /// Call in a rank before the kernel is asked for a lock. The job directory's file system may have none.
 pub fn enlist() -> Result<()> {
-    enlist_as(Board(borrow(fd::BOARD)), "")
+    enlist_as(Role::Rank.board(), "")
 }
 
 /// The same in a command or a script that takes a lock which raises no fence. It lists none, so that is only waited for.

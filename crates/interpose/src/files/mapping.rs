@@ -27,7 +27,7 @@ use regrow_protocol::rank::Recalled;
 use regrow_snapshot::{Replacement, STAND_IN, SharedMemory, Substitute};
 use regrow_sys::paths::show;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, borrow, failure};
+use regrow_sys::{Returned, Syscall, borrow, failure, role};
 use regrow_undo::copies::{Fate, Fates};
 use regrow_undo::identity::FileId;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
@@ -212,8 +212,9 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
     let is_advice = call.number == SYS_madvise
         && !matches!(call.int(2), MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_REMOVE);
     let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
-    if call.number == SYS_mremap && !threads::is_rank() {
-        return others::before_mremap(call, has_file(addresses(call)));
+    if call.number == SYS_mremap && !role::is_rank() {
+        others::before_mremap(call, has_file(addresses(call)));
+        return None;
     } else if is_advice || is_lock {
         return None;
     }
@@ -222,10 +223,10 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
         matches!(call.number, SYS_madvise | SYS_mremap) && stand_ins::may_be_in(&addresses(call));
     if !is_tracked && !may_stand_in {
         return None;
-    } else if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
+    } else if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && role::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         crate::unwatched::begin("made an inherited mapping writable");
-    } else if threads::is_rank() {
+    } else if role::is_rank() {
         let remap = |session: &mut Session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call));
             if stand_ins::would_uncover(call, addresses(call)) {

@@ -6,11 +6,13 @@ use crate::Session;
 use crate::outage::is_outage;
 use libc::*;
 use regrow_nfs::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, is_regular, refresh_at};
-use regrow_shm::{Board, clock};
+use regrow_shm::clock;
 use regrow_sys::paths::{parent, show};
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Edited, Look, Op, Returned, Syscall, Target, Transfer, at, borrow, failure, returned};
+use regrow_sys::{
+    Edited, Look, Op, Returned, Syscall, Target, Transfer, at, borrow, failure, returned, role,
+};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
@@ -60,7 +62,7 @@ pub fn refresh_for(call: Syscall) -> Result<()> {
 /// direct write, so the file is then written through the cache.
 fn mark_of_stores(file: BorrowedFd) -> Result<String> {
     let it = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
-    let job = Board::lent().or_else(Board::inherited).map_or(0, |board| board.job_id());
+    let job = role::find_board().map_or(0, |board| board.job_id());
     Ok(format!("/dev/shm/regrow-mapped-{job:x}-{}-{}", it.stx_dev_minor, it.stx_ino))
 }
 

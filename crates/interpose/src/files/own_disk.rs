@@ -5,10 +5,10 @@ use super::inventory::{self, SHARE, with_lists};
 use super::location::open_path;
 use super::table::{Found, Kind, State, Version, version};
 use crate::Session;
-use regrow_shm::{Board, fd};
+use regrow_shm::Board;
 use regrow_sys::paths::show;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Role, Syscall};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,7 +44,7 @@ pub fn own_host(file: BorrowedFd) -> Option<u32> {
 }
 
 fn board() -> Board<BorrowedFd<'static>> {
-    Board(borrow(fd::BOARD))
+    Role::Rank.board()
 }
 
 impl crate::Outside {

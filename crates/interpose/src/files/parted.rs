@@ -7,7 +7,7 @@ use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Syscall, borrow};
+use regrow_sys::{Op, Syscall, borrow, role};
 use regrow_undo::own_disks::Lists;
 use rustix::fs::CWD;
 use rustix::io::{Errno, Result};
@@ -15,7 +15,7 @@ use std::os::fd::BorrowedFd;
 
 /// `is_at_risk` comes before the look at the lists, so of two ranks that race, one sees both the other's deed and its arrival.
 fn doubt_if_parted(deed: &str, is_at_risk: impl Fn(&Board<BorrowedFd>) -> Result<bool>) {
-    let Some(board) = Board::lent().or_else(Board::inherited).filter(Board::lists_own_disks) else { return };
+    let Some(board) = role::find_board().filter(Board::lists_own_disks) else { return };
     let _lifted = lift_limits();
     let look = |lists: &mut Lists| {
         if !is_at_risk(&board)? || board.ranks_here() == 0 {

@@ -15,12 +15,11 @@ use super::table::{Inode, examine};
 use crate::Session;
 use crate::session::Question;
 use libc::*;
-use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::process::real_pid;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Syscall, borrow, buffer, halt_by};
+use regrow_sys::{Role, Syscall, borrow, buffer, halt_by};
 use regrow_undo::identity::FileId;
 use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeMap;
@@ -99,10 +98,7 @@ pub fn contents_if_semaphore(mapping: &Mapping, fd: RawFd) -> Option<Contents> {
 }
 
 extern "C" fn halt_for_use(_: c_int) {
-    halt_by(
-        &Board(borrow(fd::BOARD)),
-        "it used a semaphore through a shared mapping, which cannot be replayed",
-    )
+    halt_by(&Role::Rank.board(), "it used a semaphore through a shared mapping, which cannot be replayed")
 }
 
 /// Comes before the program's `rt_sigaction`, which must neither see the trap nor take it away.

@@ -11,7 +11,7 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::paths::show;
-use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
+use regrow_sys::{Returned, Syscall, borrow, buffer, failure, role};
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -40,10 +40,10 @@ fn socket_at(fd: RawFd) -> Option<u64> {
 #[inline(never)]
 pub fn route(call: Syscall) -> Option<Returned> {
     match call.number {
-        SYS_bind if threads::is_rank() => bind(call),
+        SYS_bind if role::is_rank() => bind(call),
         SYS_accept | SYS_accept4 | SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg
         | SYS_recvmmsg
-            if HAS_UNREACHABLE.load(Relaxed) && call.int(0) >= 0 && threads::is_rank() =>
+            if HAS_UNREACHABLE.load(Relaxed) && call.int(0) >= 0 && role::is_rank() =>
         {
             let socket = socket_at(call.int(0))?;
             threads::enter(Patience::Brief, |session| session.refuse_socket(|it| it.inode == socket));

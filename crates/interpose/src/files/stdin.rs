@@ -13,9 +13,9 @@ use crate::fence::{self, Fence};
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
-use regrow_shm::{Board, Want, fd};
+use regrow_shm::{Board, Want};
 use regrow_sys::process::{real_pid, sleep, thread_id};
-use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
+use regrow_sys::{Returned, Role, Syscall, borrow, buffer, failure, role};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -27,7 +27,7 @@ use std::time::Duration;
 static IS_LATE: AtomicBool = AtomicBool::new(false);
 
 fn board() -> Board<BorrowedFd<'static>> {
-    Board::lent().filter(|_| !threads::is_rank()).unwrap_or(Board(borrow(fd::BOARD)))
+    Board::lent().filter(|_| !role::is_rank()).unwrap_or(Role::Rank.board())
 }
 
 fn is_input(fd: RawFd) -> bool {

@@ -28,13 +28,13 @@ use crate::fence::{self, Fence};
 use crate::script::{is_a_file, may_change};
 use crate::undoing::others::{await_any_lease, has_descendants, own_family};
 use libc::*;
-use regrow_shm::{Board, fd};
+use regrow_shm::Board;
 use regrow_sys::changes::is_writable;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::show;
 use regrow_sys::process::{command_name, real_pid};
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Place, Syscall, borrow, buffer, end_incarnation};
+use regrow_sys::{Op, Place, Role, Syscall, borrow, buffer, end_incarnation};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -72,7 +72,7 @@ pub fn halt_for_difference(board: &Board<BorrowedFd>) -> ! {
 
 /// In a child that [is repeating](is_repeating).
 pub fn halt_for_look() -> ! {
-    let board = Board(borrow(fd::LENT_BOARD));
+    let board = Role::Child.board();
     board.complain(&format!(
         "a command that a failure had cut short cannot be run again, since `{}` looks at other processes, at the date or \
          through /proc in a way that is not recorded. After that it had {}",
@@ -96,7 +96,7 @@ pub fn discard(board: &Board<BorrowedFd>, await_needless: impl FnOnce()) {
 /// In a child: comes before something that must not be done twice. `what` continues "it had".
 pub(super) fn end(what: &str) {
     // The first wait keeps a process that has outlived its rank from raising a fence for nothing.
-    let board = Board(borrow(fd::LENT_BOARD));
+    let board = Role::Child.board();
     if own_family() == Ok(Tape(&board).get(Word::Owner)) {
         require_caught_up(&board);
         Tape(&board).set(Word::Owner, 0);
@@ -219,7 +219,7 @@ impl Session<'_> {
 
     /// Live: `family` is about to start.
     pub(crate) fn begin_trail(&mut self, family: u64, id: Key, is_repeat: bool) {
-        let board = Board(borrow(fd::BOARD));
+        let board = Role::Rank.board();
         if !is_repeat {
             // Without a trail, its first change raises the fence.
             let _ = begin(&board, family, id, false);

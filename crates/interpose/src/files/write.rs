@@ -22,9 +22,9 @@ use crate::Session;
 use crate::session::Question;
 use regrow_protocol::crc;
 use regrow_protocol::rank::Recalled;
-use regrow_shm::{Board, WRITES_MADE_AT, clock, fd};
+use regrow_shm::{WRITES_MADE_AT, clock};
 use regrow_sys::limits::{is_too_long, lift_limits, repeat_signal};
-use regrow_sys::{Returned, Syscall, borrow, failure, returned};
+use regrow_sys::{Returned, Role, Syscall, borrow, failure, returned};
 use regrow_undo::identity::{true_size, true_size_where};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -71,7 +71,7 @@ impl Run {
     }
 
     fn note_made(&mut self) {
-        let (board, progress) = (Board(borrow(fd::BOARD)), self.progress());
+        let (board, progress) = (Role::Rank.board(), self.progress());
         if !self.on_board.store(progress, || MappedWords::of(board.0, WRITES_MADE_AT as usize)) {
             board.set_writes_made(progress);
         }

@@ -15,7 +15,7 @@ pub use sigsys::keep_apart;
 use crate::patch::{extent_around, loader_state};
 use libc::*;
 use regrow_snapshot::{dispatch, vdso};
-use regrow_sys::{Syscall, failure, raw};
+use regrow_sys::{Syscall, failure, raw, role};
 use std::arch::naked_asm;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -80,7 +80,7 @@ extern "C" fn on_trap(signal: c_int, info: &mut siginfo_t, context: &mut ucontex
 /// Stops watching this process's own calls, and has the trapped instruction run again.
 fn let_go(deed: &str, context: &mut ucontext_t) {
     const INSTRUCTION_LEN: i64 = 2;
-    crate::threads::expect_child();
+    role::expect_child();
     crate::unwatched::begin(deed);
     dispatch::end();
     context.uc_mcontext.gregs[REG_RIP as usize] -= INSTRUCTION_LEN;

@@ -9,7 +9,7 @@
 
 use crate::threads;
 use libc::{SS_DISABLE, SS_ONSTACK, SYS_clone3, SYS_sigaltstack, stack_t, ucontext_t};
-use regrow_sys::{Returned, Syscall, failure, raw};
+use regrow_sys::{Returned, Syscall, failure, raw, role};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::alloc::{Layout, alloc, dealloc};
 use std::arch::naked_asm;
@@ -65,7 +65,7 @@ fn may_leave() -> bool {
     if HAS_ANY_FOR_SIGNALS.load(Relaxed) {
         raw(SYS_sigaltstack, [0, &raw mut present as usize, 0, 0]);
     }
-    present.ss_flags & SS_ONSTACK == 0 && !threads::is_inside() && threads::is_rank()
+    present.ss_flags & SS_ONSTACK == 0 && !threads::is_inside() && role::is_rank()
 }
 
 #[inline(never)]
@@ -100,7 +100,7 @@ pub fn before_call(call: &Syscall) -> Option<Returned> {
     // No checkpoint holds such a guard. Older kernels refuse it too, so the C library goes on to `mprotect`.
     if call.number == libc::SYS_madvise
         && call.int(2) == MADV_GUARD_INSTALL
-        && (threads::is_rank() || crate::script::is_watched())
+        && (role::is_rank() || role::is_in_script())
     {
         return Some(failure(libc::EINVAL));
     }
@@ -141,7 +141,7 @@ fn set_for_signals(call: &Syscall) -> Returned {
         let was_replaced = !own.is_null() && old.ss_sp == own.cast();
         call.output(1, if was_replaced { stack_t { ss_flags: old.ss_flags, ..shown } } else { old });
         // A child of `vfork` has its parent's.
-        if was_replaced && asked.is_some() && !is_replaced && threads::is_rank() {
+        if was_replaced && asked.is_some() && !is_replaced && role::is_rank() {
             // SAFETY: it was allocated so, and the kernel would have refused to change a stack that is in use.
             unsafe { dealloc(std::mem::replace(&mut own, null_mut()), FOR_SIGNALS) };
         }

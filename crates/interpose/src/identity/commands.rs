@@ -7,13 +7,12 @@
 use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
 use crate::route;
-use crate::undoing::others::is_child;
 use libc::*;
-use regrow_shm::{Board, FirstIds, fd};
+use regrow_shm::FirstIds;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, borrow};
+use regrow_sys::{Returned, Role, Syscall, role};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -25,18 +24,18 @@ thread_local!(static IS_TRANSLATED: Cell<bool> = const { Cell::new(false) });
 
 /// Call as a program starts. A copy of the rank inherits what the rank has found.
 pub fn watch() {
-    let ids = Board::lent().or_else(Board::inherited).and_then(|board| board.first_ids());
+    let ids = role::find_board().and_then(|board| board.first_ids());
     HAVE_CHANGED.store(ids.is_some_and(|ids| !ids.pairs.is_empty()), Relaxed);
 }
 
 /// `None` unless this is a command of such a rank.
 fn ids() -> Option<FirstIds> {
-    (HAVE_CHANGED.load(Relaxed) && is_child()).then(|| Board(borrow(fd::LENT_BOARD)).first_ids())?
+    (HAVE_CHANGED.load(Relaxed) && role::is_child()).then(|| Role::Child.board().first_ids())?
 }
 
 /// Comes before the rank or a command starts a thread or a process.
 pub fn spare_first_ids() -> Option<Returned> {
-    let ids = HAVE_CHANGED.load(Relaxed).then(|| Board::lent().or_else(Board::inherited)?.first_ids())??;
+    let ids = HAVE_CHANGED.load(Relaxed).then(|| role::find_board()?.first_ids())??;
     let _lifted = lift_limits();
     without_signals(|| regrow_snapshot::revived::skip_ids(|| ids.pairs.iter().map(|pair| pair[0])));
     None
@@ -51,7 +50,7 @@ pub fn with_real_id(mut call: Syscall) -> Syscall {
 }
 
 pub fn answer(call: Syscall) -> Option<Returned> {
-    (HAVE_CHANGED.load(Relaxed) && is_child()).then(|| translate(call).or_else(|| show(call)))?
+    (HAVE_CHANGED.load(Relaxed) && role::is_child()).then(|| translate(call).or_else(|| show(call)))?
 }
 
 /// Makes a call that has a first id.
@@ -96,7 +95,7 @@ fn show(call: Syscall) -> Option<Returned> {
         SYS_read | SYS_pread64 | SYS_readv => renew(call, &show_contents),
         SYS_getdents64 if path_of(call.int(0)) == b"/proc" => {
             let ids = ids()?;
-            crate::script::ids::check(&Board(borrow(fd::LENT_BOARD)), call);
+            crate::script::ids::check(&Role::Child.board(), call);
             super::listing::renumber(call, |id| {
                 ids.first(id).or_else(|| ids.real(id).is_none().then_some(id))
             })

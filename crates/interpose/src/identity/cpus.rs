@@ -1,12 +1,11 @@
 //! The program knows its CPUs by the numbers that they had at its [home](super::home), however few it has now.
 
 use super::home;
-use crate::threads;
 use regrow_snapshot::affinity::{Cpus, is_within, members, note_moved, present, translate};
 use regrow_snapshot::revived::first_tid;
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Returned, Syscall, buffer};
+use regrow_sys::{Returned, Syscall, buffer, role};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -35,7 +34,7 @@ pub extern "C" fn sched_getcpu() -> i32 {
 /// `sched_getaffinity` and `sched_setaffinity`.
 #[inline(never)]
 pub fn answer(call: Syscall) -> Option<Returned> {
-    let is_rank = threads::is_rank();
+    let is_rank = role::is_rank();
     let call = if is_rank { super::with_real_ids(call) } else { super::commands::with_real_id(call) };
     is_rank.then(follow_daemon);
     let (home, given) = home::get().map(|(home, given)| (home.cpus, given))?;

@@ -3,11 +3,11 @@
 use crate::Session;
 use crate::session::Question;
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_PATH, O_RDONLY};
-use regrow_shm::{Board, HOME_FILES, Home};
+use regrow_shm::{HOME_FILES, Home};
 use regrow_snapshot::affinity::{Cpus, present};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Returned, Syscall, borrow, failure};
+use regrow_sys::{Returned, Syscall, borrow, failure, role};
 use rustix::fs::MemfdFlags;
 use std::borrow::Cow;
 use std::os::fd::IntoRawFd;
@@ -36,8 +36,7 @@ pub fn of_rank() -> Option<&'static Home> {
 
 /// The home, and the CPUs of this computer that stand for its own.
 pub fn get() -> Option<(Cow<'static, Home>, Cpus)> {
-    let posted =
-        || Board::lent().or_else(Board::inherited)?.home().map(|(home, cpus)| (Cow::Owned(home), cpus));
+    let posted = || role::find_board()?.home().map(|(home, cpus)| (Cow::Owned(home), cpus));
     of_rank().map(|home| (Cow::Borrowed(home), present())).or_else(posted)
 }
 

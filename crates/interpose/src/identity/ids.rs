@@ -10,7 +10,7 @@ use regrow_shm::FirstIds;
 use regrow_snapshot::owners::present_tid;
 use regrow_snapshot::revived::{self, first_tid, real_tid};
 use regrow_sys::process::{real_pid, thread_id};
-use regrow_sys::{Returned, Syscall, raw};
+use regrow_sys::{Returned, Syscall, raw, role};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
@@ -111,13 +111,13 @@ pub fn translate_group(call: Syscall) -> Option<Returned> {
 
 #[unsafe(no_mangle)]
 pub extern "C" fn getpid() -> libc::pid_t {
-    if threads::is_rank() { PID.load(Relaxed) } else { super::script::shown_pid() }
+    if role::is_rank() { PID.load(Relaxed) } else { super::script::shown_pid() }
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn gettid() -> libc::pid_t {
     let tid = thread_id();
-    if threads::is_rank() { shown_tid(tid) } else { tid }
+    if role::is_rank() { shown_tid(tid) } else { tid }
 }
 
 pub(super) fn shown_tid(real: i32) -> i32 {
@@ -140,10 +140,8 @@ pub(super) fn is_thread(tid: i32) -> bool {
 pub(super) fn set_owner(call: Syscall) -> Option<Returned> {
     const F_SETOWN_EX: i32 = 15;
     match call.int(1) {
-        libc::F_SETOWN if threads::is_rank() => {
-            Some(call.with(2, meant_thread(call.int(2)) as usize).execute())
-        }
-        F_SETOWN_EX if threads::is_rank() => {
+        libc::F_SETOWN if role::is_rank() => Some(call.with(2, meant_thread(call.int(2)) as usize).execute()),
+        F_SETOWN_EX if role::is_rank() => {
             let owner = call.input::<[i32; 2]>(2).map(|[kind, id]| [kind, meant_thread(id)])?;
             Some(call.with(2, owner.as_ptr() as usize).execute())
         }
@@ -267,13 +265,12 @@ pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
     if !takes_clock.contains(&call.number) {
         return None;
     }
-    let moved = |id| {
-        threads::is_rank().then(|| meant_thread(id)).filter(|&real| real != id).or_else(|| present_tid(id))
-    };
+    let moved =
+        |id| role::is_rank().then(|| meant_thread(id)).filter(|&real| real != id).or_else(|| present_tid(id));
     // Such an id is the complement of the tid, followed by three bits that say what is measured.
     let clock = Some(call.int(0)).filter(|&clock| clock < 0);
     let present = |id: i32, clock: i32| match id == PID.load(Relaxed) && clock & 4 == 0 {
-        true if threads::is_rank() => Some(real_pid()),
+        true if role::is_rank() => Some(real_pid()),
         _ => moved(id),
     };
     let clock = clock.and_then(|clock| Some(!present(!(clock >> 3), clock)? << 3 | clock & 7));

@@ -3,7 +3,7 @@
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::{AF_INET, AF_INET6, ifaddrs, sockaddr};
-use regrow_sys::buffer;
+use regrow_sys::{buffer, role};
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
 use std::sync::atomic::AtomicUsize;
@@ -31,7 +31,7 @@ unsafe extern "C" fn getifaddrs(list: *mut *mut ifaddrs) -> i32 {
         let remember =
             |it: &mut crate::Session| it.remember(Question::about(libc::SYS_socket, 0), |_| read(*list));
         if result == 0
-            && threads::is_rank()
+            && role::is_rank()
             && threads::is_recorded_thread()
             && let Some(recorded) = threads::enter(Patience::Endless, remember).and_then(|all| build(&all))
         {

@@ -7,7 +7,7 @@ use crate::threads;
 use libc::{SYS_readlink, SYS_readlinkat};
 use regrow_sys::process::real_pid;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, buffer};
+use regrow_sys::{Returned, Syscall, buffer, role};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The id that follows `prefix` in `path`, and what follows that.
@@ -49,7 +49,7 @@ pub fn real_path(path: &[u8]) -> Option<Vec<u8>> {
 /// Lists `/proc/self/task`.
 pub fn list_threads(call: Syscall) -> Option<Returned> {
     let is_of_threads = || path_of(call.int(0)) == format!("/proc/{}/task", real_pid()).as_bytes();
-    (call.number == libc::SYS_getdents64 && threads::is_rank() && !threads::is_inside() && is_of_threads())
+    (call.number == libc::SYS_getdents64 && role::is_rank() && !threads::is_inside() && is_of_threads())
         .then(|| super::listing::renumber(call, |tid| Some(shown_tid(tid))))?
 }
 
@@ -57,7 +57,7 @@ pub fn list_threads(call: Syscall) -> Option<Returned> {
 pub fn read_link(call: Syscall) -> Option<Returned> {
     let path = [SYS_readlink, SYS_readlinkat].iter().position(|&number| number == call.number)?;
     let text = match call.path(path) {
-        _ if !threads::is_rank() || call.int(path + 2) <= 0 => return None,
+        _ if !role::is_rank() || call.int(path + 2) <= 0 => return None,
         b"/proc/self" => PID.load(Relaxed).to_string(),
         b"/proc/thread-self" => format!("{}/task/{}", PID.load(Relaxed), gettid()),
         _ => return None,

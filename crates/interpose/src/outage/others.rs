@@ -8,17 +8,16 @@
 use super::{is_outage, outage_of, waited_in_vain};
 use crate::files::descriptor_named;
 use crate::files::nfs;
+use crate::script;
 use crate::undoing::others;
-use crate::{script, threads};
 use libc::*;
-use regrow_shm::{Board, fd};
 use regrow_sys::paths::{show, start_of_last};
 use regrow_sys::process::is_command;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Edited, End, Op, Returned, Syscall, Target, Transfer, at, borrow, failure, halt_by};
+use regrow_sys::{Edited, End, Op, Returned, Role, Syscall, Target, Transfer, at, borrow, failure, halt_by};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::RawFd;
 
 /// What follows if a call fails in an outage.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +35,7 @@ pub struct FileCall {
     call: Syscall,
     target: Target,
     remedy: Remedy,
-    is_script: bool,
+    role: Role,
     /// Only of a file that the call closes.
     closed_path: Option<Vec<u8>>,
 }
@@ -140,15 +139,14 @@ pub fn look_before<T>(call: Syscall, look: impl Fn() -> Result<T>) -> Result<T> 
 
 impl FileCall {
     fn of(call: Syscall) -> Option<FileCall> {
-        let is_script = script::is_watched() && !threads::is_rank();
-        (is_script || others::is_child()).then_some(())?;
+        let role = Role::of_helper()?;
         let (target, remedy) = match (call.op(), call.place()) {
             (Op::Exec(place), _) => (Target::Name(place), Remedy::LookAgain),
             (_, Some(place)) => (Target::Name(place), classify_name(call)),
             _ => classify_open(call).map(|(fd, remedy)| (Target::Open(fd), remedy))?,
         };
         let closed_path = (call.number == SYS_close && remedy == Remedy::Halt).then(|| path_of(call.int(0)));
-        Some(FileCall { call, target, remedy, is_script, closed_path })
+        Some(FileCall { call, target, remedy, role, closed_path })
     }
 
     /// Comes before the checks of any call.
@@ -188,10 +186,11 @@ impl FileCall {
         };
         match self.remedy {
             Remedy::Ignore => result = 0,
-            Remedy::Halt => halt_by(&self.board(), &self.why_in_doubt(errno)),
+            Remedy::Halt => halt_by(&self.role.board(), &self.why_in_doubt(errno)),
             // The checks that come before the call could not see the file either.
             Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
-                let answer = if self.is_script { script::route(call) } else { others::route(call) };
+                let answer =
+                    if self.role == Role::Script { script::route(call) } else { others::route(call) };
                 let answer = answer.or_else(|| crate::code::before_kernel(call));
                 result = answer.unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)
@@ -203,17 +202,13 @@ impl FileCall {
     /// No wait brings back a file that the server has deleted, and a shell takes that error for the file's end.
     fn doubt_if_unread(&self, result: Returned) -> Returned {
         let is_read = matches!(self.call.op(), Op::Read(_));
-        if is_read && result == failure(ESTALE) && !self.is_own() && !self.board().is_dismissed() {
+        if is_read && result == failure(ESTALE) && !self.is_own() && !self.role.board().is_dismissed() {
             crate::doubt::note(&format!(
                 "has a script or a command that could not read {}, which another machine has deleted or replaced",
                 show(&self.path())
             ));
         }
         result
-    }
-
-    fn board(&self) -> Board<BorrowedFd<'static>> {
-        Board(borrow(if self.is_script { fd::BOARD } else { fd::LENT_BOARD }))
     }
 
     fn path(&self) -> Vec<u8> {
@@ -230,13 +225,13 @@ impl FileCall {
 
     /// Regrow's own work in its directories comes through the C library too, and waits by itself.
     fn is_own(&self) -> bool {
-        let (path, board) = (self.path(), self.board());
+        let (path, board) = (self.path(), self.role.board());
         [board.undo(), board.claims()].iter().any(|it| !it.is_empty() && path.starts_with(it))
     }
 
     /// Whether an error may be that of a file server, and is the job's concern.
     fn is_served(&self) -> bool {
-        let (path, board) = (self.path(), self.board());
+        let (path, board) = (self.path(), self.role.board());
         script::is_a_file(&path)
             && !path.starts_with(b"/sys/")
             && (self.remedy == Remedy::LookAgain || !self.is_own())
@@ -275,7 +270,7 @@ impl FileCall {
     }
 
     fn wait_out(&self, mut attempt: impl FnMut() -> Result<()>) {
-        let board = self.board();
+        let board = self.role.board();
         if let Err(errno) = regrow_undo::outage::wait_out(|_| !board.is_dismissed(), |_| attempt())
             && !board.is_dismissed()
         {

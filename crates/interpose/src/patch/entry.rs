@@ -3,8 +3,8 @@
 
 use crate::gate::small_stacks;
 use crate::route::{self, Routed, WATCHED};
-use regrow_sys::Syscall;
 use regrow_sys::table::NUMBERS;
+use regrow_sys::{Syscall, role};
 use std::arch::naked_asm;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
@@ -251,7 +251,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
             NEW_STACK.store(stack, Relaxed);
             MOVES_STACK
         }
-        Routed::Unwatched if call.number == libc::SYS_getrandom && crate::threads::is_rank() => {
+        Routed::Unwatched if call.number == libc::SYS_getrandom && role::is_rank() => {
             call.number = crate::threads::values::draw(*call);
             ANSWERED
         }

@@ -1,10 +1,9 @@
 //! A program behind a script may have threads that use files when recording begins, in `MPI_Init`. Each of their calls must
 //! be over before the rank lists its descriptors, or else be recorded.
 
-use crate::threads;
 use regrow_shm::clock;
 use regrow_sys::process::{real_pid, sleep};
-use regrow_sys::{Op, Syscall, borrow};
+use regrow_sys::{Op, Syscall, borrow, role};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
@@ -43,10 +42,10 @@ pub fn has_forked() -> bool {
 /// Comes before each call.
 pub fn admit(call: Syscall) -> Option<Pass> {
     let is_start = call.op() == Op::Start;
-    if is_start && super::is_watched() && !crate::children::starts_thread(call) {
+    if is_start && role::is_in_script() && !crate::children::starts_thread(call) {
         HAS_FORKED.store(true, SeqCst);
     }
-    if threads::is_open() || !super::is_watched() {
+    if role::is_open() || !role::is_in_script() {
         return None;
     } else if crate::children::starts_thread(call) {
         HAS_THREADS.store(true, SeqCst);
@@ -55,7 +54,7 @@ pub fn admit(call: Syscall) -> Option<Pass> {
     if !HAS_THREADS.load(SeqCst) || MAY_PASS.get() || !uses_file() {
         return None;
     }
-    while !threads::is_open() {
+    while !role::is_open() {
         PASSES.fetch_add(1, SeqCst);
         MAY_PASS.set(true);
         let pass = Pass(());

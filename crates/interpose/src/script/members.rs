@@ -8,11 +8,11 @@
 use super::{board, halt};
 use crate::identity::script::{id_of, make_with_id, shown_pid};
 use libc::*;
-use regrow_shm::{Board, Life, Member};
+use regrow_shm::{Life, Member};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Returned, Syscall, end_incarnation, failure, procfs};
+use regrow_sys::{Returned, Syscall, end_incarnation, failure, procfs, role};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -23,7 +23,7 @@ thread_local!(static IS_TRANSLATED: Cell<bool> = const { Cell::new(false) });
 
 /// Call as a program starts, and after a restore.
 pub fn watch() {
-    let board = Board::lent().or_else(Board::inherited);
+    let board = role::find_board();
     ARE_LISTED.store(board.is_some_and(|board| board.members().next().is_some()), Relaxed);
 }
 
@@ -42,10 +42,10 @@ pub fn answer(call: Syscall) -> Option<Returned> {
 
 #[inline(never)]
 fn translate(call: Syscall) -> Option<Returned> {
-    let is_script = super::is_watched();
+    let is_script = role::is_in_script();
     match call.number {
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => {
-            let (board, _lifted) = (Board::lent().or_else(Board::inherited)?, lift_limits());
+            let (board, _lifted) = (role::find_board()?, lift_limits());
             let ids = || board.members().map(|it| it.first as i32);
             without_signals(|| regrow_snapshot::revived::skip_ids(ids));
             return None;
@@ -63,7 +63,7 @@ fn translate(call: Syscall) -> Option<Returned> {
         _ => {}
     }
     let id = id_of(call)?;
-    let board = Board::lent().or_else(Board::inherited)?;
+    let board = role::find_board()?;
     let member = loop {
         match board.members().find(|it| it.first == id.unsigned_abs())? {
             Member { life: Life::Starting, .. } => rustix::thread::sched_yield(),

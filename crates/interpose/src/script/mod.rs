@@ -42,20 +42,17 @@ use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
+use regrow_sys::{Returned, Role, Syscall, failure, halt_by, role};
 use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const KEPT: RangeInclusive<RawFd> = fd::CODE..=fd::OUTPUTS[1];
-
-static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 
 /// Watches this process, except while it is the rank.
 pub fn watch() {
     members::watch();
     if Board::inherited().is_some() {
-        IS_WATCHED.store(true, Relaxed);
+        role::set_in_script(true);
         fences::require_none();
     }
 }
@@ -70,17 +67,13 @@ pub fn has_detached() -> bool {
     keeping::has_script() && !family::beside(false).is_empty()
 }
 
-pub fn is_watched() -> bool {
-    IS_WATCHED.load(Relaxed)
-}
-
 /// Whether an earlier incarnation may have run this part of the script.
 pub fn is_repeating() -> bool {
     board().incarnation() > 0 && board().rank_process().is_none()
 }
 
 fn board() -> Board<BorrowedFd<'static>> {
-    Board(borrow(fd::BOARD))
+    Role::Script.board()
 }
 
 /// A call by a watched process.
@@ -140,7 +133,7 @@ pub fn halt(reason: &str) -> ! {
 impl Outside {
     /// This process is the rank for good, and the children that it starts from now on are recorded.
     pub fn join(&mut self, is_in_script: bool) {
-        IS_WATCHED.store(false, Relaxed);
+        role::set_in_script(false);
         let Some(board) = Board::inherited() else { return };
         board.set_rank_process(real_pid() as u32);
         self.files.join();

@@ -16,7 +16,7 @@ use regrow_shm::{clock, fd};
 use regrow_sys::paths::show;
 use regrow_sys::process::{real_pid, sleep};
 use regrow_sys::procfs::{self, flags_and_offset, path_of};
-use regrow_sys::{Returned, Syscall, borrow, failure};
+use regrow_sys::{Returned, Syscall, borrow, failure, role};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, WaitOptions};
 use std::ffi::CString;
@@ -78,7 +78,7 @@ pub fn log_for(pid: u32, fd: RawFd) -> Option<RawFd> {
 
 /// That process is about to run `program`, or to go on with it, where nothing copies what it prints.
 pub fn doubt_log(pid: u32, program: &[u8]) {
-    let is_logged = |fd| log_for(pid, fd).is_some() || threads::is_rank() && pipes::is_copied_to_logs(fd);
+    let is_logged = |fd| log_for(pid, fd).is_some() || role::is_rank() && pipes::is_copied_to_logs(fd);
     if [1, 2].into_iter().any(is_logged) {
         crate::doubt::note(&format!(
             "has run {}, whose output is missing from the log of `tee`. Add `2>&1 | cat` to that command",
@@ -143,7 +143,7 @@ impl Tee {
 
 /// Call once the rank has joined, from outside any session.
 pub fn take_over_from_tee() {
-    let Some((tee, pipe)) = threads::is_rank().then(Tee::to_relieve).flatten() else { return };
+    let Some((tee, pipe)) = role::is_rank().then(Tee::to_relieve).flatten() else { return };
     // No checkpoint may come between this and the end of `tee`.
     for fd in (0..ASIDE).filter(|&fd| path_of(fd) == pipe) {
         replace_descriptor(fd::OUTPUTS[0], fd);

@@ -9,7 +9,7 @@ use crate::files::ProcessLocks;
 use libc::*;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{real_pid, sleep, thread};
-use regrow_sys::{Op, Returned, Syscall, end_incarnation, procfs};
+use regrow_sys::{Op, Returned, Syscall, end_incarnation, procfs, role};
 use rustix::process::{Pid, Signal};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -291,7 +291,7 @@ fn leave_image() -> bool {
     let place = ancestors.iter().position(|&pid| pid == own);
     let Some(place) = place.filter(|_| ENDED_CHILD.load(Relaxed) == 0) else { return true };
     // This may be a Python that was the rank until its child took over.
-    crate::threads::close();
+    role::set_open(false);
     let _lifted = lift_limits();
     let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);

@@ -1,8 +1,8 @@
 //! Names for threads that are the same in replay. Their ids are not, and a race with `malloc` may decide their addresses.
 
-use super::{is_inside, is_open, is_recorded_thread};
-use regrow_sys::Syscall;
+use super::{is_inside, is_recorded_thread};
 use regrow_sys::process::thread;
+use regrow_sys::{Syscall, role};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -36,7 +36,7 @@ pub fn note_start(call: Syscall) {
         libc::SYS_clone3 if let Some(args) = call.input::<[usize; 8]>(0) => (args[0], args[7]),
         _ => return,
     };
-    if flags & libc::CLONE_THREAD as usize != 0 && is_open() && !is_inside() {
+    if flags & libc::CLONE_THREAD as usize != 0 && role::is_open() && !is_inside() {
         super::notes::apart(|| {
             STARTED.set(STARTED.get().wrapping_add(1));
             let name = own().wrapping_mul(0x9e37_79b9).wrapping_add(STARTED.get());

@@ -8,6 +8,7 @@
 use super::{order, values};
 use regrow_protocol::receipt::Receipt;
 use regrow_sys::process::sleep;
+use regrow_sys::role;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -51,7 +52,7 @@ impl Budget {
 
 /// Runs `action`, unless this is no rank, or a signal handler that has interrupted Regrow.
 pub(super) fn apart<T>(action: impl FnOnce() -> T) -> Option<T> {
-    let key = *BUSY.get().filter(|_| super::is_open() && !super::is_inside())?;
+    let key = *BUSY.get().filter(|_| role::is_open() && !super::is_inside())?;
     // SAFETY: the key exists, and its value is never followed.
     let set = |value| unsafe { libc::pthread_setspecific(key, value) };
     set(std::ptr::dangling());

@@ -37,7 +37,7 @@ use crate::{Session, identity};
 use places::Place;
 use readings::Source;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Returned, Syscall};
+use regrow_sys::{Returned, Syscall, role};
 use rustix::time::{ClockId, Timespec};
 use std::arch::naked_asm;
 use std::ffi::{c_int, c_void};
@@ -113,7 +113,7 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
         libc::CLOCK_PROCESS_CPUTIME_ID => Some((Source::Process, Duration::ZERO)),
         libc::CLOCK_THREAD_CPUTIME_ID => Some((Source::Thread, Duration::ZERO)),
         // Such an id is the complement of a pid or a tid, followed by three bits that say what is measured.
-        ..0 if threads::is_rank() => match (!(clock >> 3), clock & 7) {
+        ..0 if role::is_rank() => match (!(clock >> 3), clock & 7) {
             (pid, OF_PROCESS) if [0, identity::getpid(), real_pid()].contains(&pid) => {
                 Some((Source::Process, Duration::ZERO))
             }
@@ -137,7 +137,7 @@ fn read_from(place: Place, clock: c_int, grain: Duration) -> Option<Duration> {
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    (threads::is_open() && threads::is_recorded_thread())
+    (role::is_open() && threads::is_recorded_thread())
         .then(|| turns::enter_for(Step::Reading, Patience::Brief, action))
         .flatten()
 }

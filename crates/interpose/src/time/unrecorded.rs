@@ -7,7 +7,7 @@ use super::{timeline, timeval};
 use crate::threads;
 use regrow_snapshot::revived;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Returned, Syscall};
+use regrow_sys::{Returned, Syscall, role};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -64,7 +64,7 @@ pub fn read(source: Source) -> Option<Duration> {
     note_reading(source);
     match source {
         Source::Job | Source::Calendar => Some(elapsed(source)),
-        _ if !threads::is_open() => None,
+        _ if !role::is_open() => None,
         Source::Thread => Some(of_thread(0, measure(source, 0)[0])),
         Source::Process | Source::Usage => Some(of_process(0)),
     }

@@ -14,9 +14,9 @@ pub mod unsynced;
 
 use crate::Session;
 use crate::outage::is_outage;
-use regrow_shm::{Board, fd};
+use regrow_shm::Board;
 use regrow_sys::paths::parent;
-use regrow_sys::{Syscall, borrow};
+use regrow_sys::{Role, Syscall, borrow};
 use regrow_undo::UndoRecorder;
 use rustix::io::{Errno, Result};
 use std::ops::Range;
@@ -115,8 +115,7 @@ impl Session<'_> {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
         let kept = self.patiently("keep what a file held at the latest archive", |session| {
-            let kept =
-                with_recorder(&mut session.outside.undo_recorder, &Board(borrow(fd::BOARD)), cut, &keep);
+            let kept = with_recorder(&mut session.outside.undo_recorder, &Role::Rank.board(), cut, &keep);
             // Copying a large file, or waiting for the server, may have used the lease up.
             session.recorder.await_lease();
             kept
@@ -131,7 +130,7 @@ impl Session<'_> {
         self.catch_up_with_stdin();
         self.recorder.await_lease();
         if let cut @ 1.. = self.recorder.cut() {
-            Board(borrow(fd::BOARD)).set_cut(cut);
+            Role::Rank.board().set_cut(cut);
         }
     }
 

@@ -11,7 +11,7 @@ use regrow_shm::{Board, clock, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, show};
 use regrow_sys::process::{command_name, sleep};
-use regrow_sys::{Returned, Syscall, borrow, failure, halt_by};
+use regrow_sys::{Returned, Role, Syscall, borrow, failure, halt_by, role};
 use regrow_undo::{At, UndoRecorder};
 use rustix::fs::{CWD, FlockOperation, Mode, OFlags, SeekFrom};
 use std::cell::Cell;
@@ -26,8 +26,6 @@ const NAP: Duration = Duration::from_millis(2);
 /// A process that has waited this long for a lease ends if its daemon has gone.
 const ORPHANED: Duration = Duration::from_secs(5);
 
-/// Whether this process has [`fd::LENT_BOARD`].
-static HAS_LOAN: AtomicBool = AtomicBool::new(false);
 /// Numbers the latest child, and all that descend from it.
 static FAMILY: AtomicU64 = AtomicU64::new(0);
 /// Whether it may have a shared mapping that can change a file.
@@ -59,7 +57,7 @@ impl Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        HAS_LOAN.store(false, Relaxed);
+        role::set_lending(false);
         reserve_number(fd::LENT_BOARD);
     }
 }
@@ -94,7 +92,7 @@ pub fn is_alive(family: u64) -> bool {
 
 /// Halts the job unless `claim` succeeds. The board must have been lent.
 pub fn insist_on(claim: impl Fn() -> rustix::io::Result<()>) {
-    let board = Board(borrow(fd::LENT_BOARD));
+    let board = Role::Child.board();
     match patiently(|_| claim()) {
         // A process that a rank has left running may outlive the job directory.
         Err(rustix::io::Errno::NOENT) if board.is_dismissed() => {}
@@ -113,7 +111,7 @@ pub fn has_descendants() -> bool {
 /// Call as a program starts.
 pub fn watch() {
     note_loan();
-    if let Some(board) = Board::lent().or_else(Board::inherited)
+    if let Some(board) = role::find_board()
         && let cut @ 1.. = board.cut()
     {
         UndoRecorder::new(&board.undo(), cut, false).after_loading(borrow(STDERR_FILENO));
@@ -127,18 +125,8 @@ pub fn forget_recorder() {
 
 fn note_loan() {
     if Board::lent().is_some() {
-        HAS_LOAN.store(true, Relaxed);
+        role::set_lending(true);
     }
-}
-
-/// Whether the rank is starting a child, or running a command.
-pub fn is_lending() -> bool {
-    HAS_LOAN.load(Relaxed)
-}
-
-/// Whether this process descends from a rank.
-pub fn is_child() -> bool {
-    HAS_LOAN.load(Relaxed) && !crate::threads::is_rank()
 }
 
 /// A call by a child.
@@ -160,7 +148,7 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_close if call.int(0) == fd::LENT_BOARD => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
-            let board = Board(borrow(fd::LENT_BOARD));
+            let board = Role::Child.board();
             crate::files::await_resumed_ranks(&board, call);
             let pinned = Pinned::of(call);
             let form = pinned.as_ref().map_or(call, |pinned| pinned.call);
@@ -225,16 +213,16 @@ pub fn await_any_lease(board: &Board<BorrowedFd>) {
     }
 }
 
-/// In a child or a script, which may make a mapping longer. The result is the call's, if it must not be made.
-pub fn before_mremap(call: Syscall, is_inherited: bool) -> Option<Returned> {
+/// In a child or a script, which may make a mapping longer.
+pub fn before_mremap(call: Syscall, is_inherited: bool) {
     let has_mapped = HAS_MAPPED.fetch_or(is_inherited, Relaxed) || is_inherited;
-    let board = match () {
-        _ if !has_mapped || call.args[2] <= call.args[1] => return None,
-        _ if crate::script::is_watched() => Board(borrow(fd::BOARD)),
-        _ if is_child() => Board(borrow(fd::LENT_BOARD)),
-        _ => return None,
-    };
-    crate::files::shared_file_at(call.args[0]).and_then(|_| keep_for(&board, call))
+    if has_mapped
+        && call.args[2] > call.args[1]
+        && let Some(role) = Role::of_helper()
+        && crate::files::shared_file_at(call.args[0]).is_some()
+    {
+        keep_for(&role.board(), call);
+    }
 }
 
 /// Keeps what the call is about to change. The result is the call's, if it must not be made.

@@ -2,7 +2,7 @@
 
 use regrow_shm::Board;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Place, Returned, Syscall, at, halt_by};
+use regrow_sys::{Place, Returned, Syscall, at, halt_by, role};
 use regrow_undo::redirects::Redirects;
 use std::cell::Cell;
 use std::ffi::CString;
@@ -46,7 +46,7 @@ fn follow_paths(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
 }
 
 fn redirects() -> Option<(Board<BorrowedFd<'static>>, &'static Redirects)> {
-    let board = Board::lent().or_else(Board::inherited)?;
+    let board = role::find_board()?;
     let leg = board.leg();
     if !crate::threads::is_inside() {
         FOLLOWED_IN_LEG.set(FOLLOWED_IN_LEG.get().or(Some(leg)));

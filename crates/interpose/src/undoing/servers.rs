@@ -8,7 +8,7 @@
 use crate::datagrams::{address, destination};
 use crate::route::is_server;
 use libc::*;
-use regrow_sys::Syscall;
+use regrow_sys::{Syscall, role};
 use regrow_undo::UndoRecorder;
 use rustix::io::{Errno, Result};
 use std::net::{IpAddr, SocketAddr};
@@ -43,7 +43,7 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
         SYS_sendto if call.args[4] != 0 => address(call.args[4], call.args[5]).to_vec(),
         _ => destination(call).unwrap_or_default(),
     };
-    let is_rank = crate::threads::is_rank();
+    let is_rank = role::is_rank();
     // A rank tells of a connection once that is made, and before anything has passed through it.
     let is_absent = |path: &[u8]| {
         !(is_rank && call.number == SYS_connect) && rustix::fs::stat(path).err() == Some(Errno::NOENT)

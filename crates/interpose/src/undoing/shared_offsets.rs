@@ -3,8 +3,8 @@
 
 use crate::Session;
 use libc::*;
-use regrow_shm::{Board, fd};
-use regrow_sys::{Op, Syscall, Transfer, borrow, failure};
+use regrow_shm::fd;
+use regrow_sys::{Op, Syscall, Transfer, borrow, failure, role};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 
@@ -20,10 +20,10 @@ impl OffsetTurn {
             Op::Copy { to, .. } if call.number != SYS_splice => to.fd,
             _ => return None,
         };
-        if target < 0 || crate::threads::is_rank() {
+        if target < 0 || role::is_rank() {
             return None;
         }
-        let board = Board::lent().or_else(Board::inherited).filter(|board| board.cut() > 0)?;
+        let board = role::find_board().filter(|board| board.cut() > 0)?;
         let (_, range) = call.changed_bytes().filter(|it| !it.1.is_empty())?;
         let status = rustix::fs::fstat(borrow(target)).ok()?;
         (status.st_mode & S_IFMT == S_IFREG && range.start < status.st_size as u64)

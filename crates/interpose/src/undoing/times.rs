@@ -2,8 +2,8 @@
 
 use crate::outage::patiently;
 use libc::*;
-use regrow_shm::{Board, fd};
-use regrow_sys::{Returned, Syscall, borrow, buffer, halt_by};
+use regrow_shm::Board;
+use regrow_sys::{Returned, Role, Syscall, buffer, halt_by};
 use regrow_undo::Moment;
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;
@@ -43,14 +43,9 @@ pub fn show(board: &Board<BorrowedFd>, number: i64, answer: &mut [u8]) -> Result
 /// The same for a call by a script or a child, which has been made if there is a `result`.
 pub fn show_to_others(call: Syscall, result: Option<Returned>) -> Option<Returned> {
     let Some((argument, len)) = call.status() else { return result };
-    let board = match () {
-        _ if crate::script::is_watched() && !crate::threads::is_rank() => Board(borrow(fd::BOARD)),
-        _ if super::others::is_child() => Board(borrow(fd::LENT_BOARD)),
-        _ => return result,
-    };
-    if board.rolled_back().is_empty() {
+    let Some(board) = Role::of_helper().map(Role::board).filter(|it| !it.rolled_back().is_empty()) else {
         return result;
-    }
+    };
     let result = result.unwrap_or_else(|| call.execute());
     // SAFETY: the kernel has just filled this buffer.
     let answer = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { len }) };

@@ -12,7 +12,7 @@ use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::{is_command, real_pid, thread_id};
-use regrow_sys::{Op, Syscall, borrow, procfs, raw};
+use regrow_sys::{Op, Syscall, borrow, procfs, raw, role};
 use rustix::io::retry_on_intr;
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use std::collections::BTreeMap;
@@ -93,7 +93,7 @@ pub fn serve_if_summoned() {
     let Some(program) = words.as_ref().and_then(|it| it.strip_prefix(WORDS)?.strip_suffix(b"\0")) else {
         return;
     };
-    let Some(board) = Board::lent().or_else(Board::inherited) else { exit() };
+    let Some(board) = role::find_board() else { exit() };
     let seize = || {
         send(borrow(0), real_pid())?;
         let tracee = Tracee(receive(borrow(0))?);

@@ -11,7 +11,7 @@ use crate::outage::patiently;
 use regrow_shm::{Board, clock};
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Op, Returned, Syscall, borrow, halt_by, returned};
+use regrow_sys::{Op, Returned, Syscall, borrow, halt_by, returned, role};
 use rustix::fs;
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -76,7 +76,7 @@ pub fn in_turn(
     call: Syscall,
     mut make: impl FnMut() -> Option<Returned>,
 ) -> Option<Returned> {
-    let may_meet_others = board.spans_hosts() && !crate::threads::is_rank();
+    let may_meet_others = board.spans_hosts() && !role::is_rank();
     let Some((fd, file)) = may_meet_others.then(|| appended_by(call)).flatten() else { return make() };
     let (log, mut pause, mut waiter) = (Log::of_rank(board), Pause::default(), Waiter::default());
     let own = format!("{}.{}.{}", namespace(), thread_id(), clock().as_nanos());

@@ -2,9 +2,8 @@
 
 use super::{counts, named, viewer, with_lists};
 use crate::files::is_in_system;
-use regrow_shm::Board;
 use regrow_sys::process::is_command;
-use regrow_sys::{Made, Op, Syscall, at};
+use regrow_sys::{Made, Op, Syscall, at, role};
 use regrow_undo::own_disks::Lists;
 use std::ffi::CString;
 
@@ -14,7 +13,7 @@ pub fn with_aliases(mut call: Syscall, paths: &mut Vec<CString>) -> Syscall {
     if call.place().is_none() {
         return call;
     }
-    let board = Board::lent().or_else(Board::inherited);
+    let board = role::find_board();
     let Some(board) = board.filter(|it| it.ranks_here() != 0 && it.lists_own_disks()) else { return call };
     for place in call.places() {
         let given = call.path(place.argument);

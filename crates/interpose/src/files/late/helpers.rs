@@ -18,7 +18,7 @@ use regrow_nfs::Process;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Op, Syscall, at, borrow, halt_by};
+use regrow_sys::{Op, Syscall, at, borrow, halt_by, role};
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::Result;
@@ -65,7 +65,7 @@ fn is_stored(file: BorrowedFd) -> bool {
 /// In a script or a child: comes before a change.
 pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
     crate::files::trail::keep_before_removal(board, call);
-    let subject = (!crate::threads::is_rank()).then(|| subject(call)).flatten();
+    let subject = (!role::is_rank()).then(|| subject(call)).flatten();
     // A successor on another computer does not have that file.
     let Some((path, is_on_own_disk, file)) = subject.filter(|it| !it.1 || !board.has_real_address()) else {
         return;
@@ -99,7 +99,7 @@ pub fn end_helpers_change(call: Syscall) {
     if ends
         && NOTED.get().0 != 0
         && NOTED.take().0 == thread_id()
-        && let Some(board) = Board::lent().or_else(Board::inherited)
+        && let Some(board) = role::find_board()
     {
         // If this fails the note stays, which is safe.
         let _ = rustix::fs::unlink(Log::of_rank(&board).path(&own_name(&board)));

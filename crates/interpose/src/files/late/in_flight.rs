@@ -25,11 +25,10 @@ use crate::files::location::{Location, THOROUGH, reopen};
 use crate::{Session, doubt};
 use appends::Tally;
 use fate::Fate;
-use regrow_shm::{Board, fd};
-use regrow_sys::borrow;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::process::sleep;
+use regrow_sys::{Role, borrow};
 use regrow_undo::fence::doubt_about_past;
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
@@ -69,7 +68,7 @@ pub struct Watch {
 }
 
 fn job() -> Vec<u8> {
-    parent(&Board(borrow(fd::BOARD)).undo()).into()
+    parent(&Role::Rank.board().undo()).into()
 }
 
 fn directory() -> Log {
@@ -243,7 +242,7 @@ impl Session<'_> {
     pub(super) fn note_calls_of_last_leg(&mut self) {
         let mut leg = Log::new((self.outside.files.claims.rank, 0));
         let mut unended = Vec::new();
-        for earlier in (0..Board(borrow(fd::BOARD)).leg().max(1)).rev() {
+        for earlier in (0..Role::Rank.board().leg().max(1)).rev() {
             let name = if earlier == 0 { "claims".into() } else { format!("legs/{earlier}/claims") };
             leg.directory = join(&job(), name.as_bytes());
             unended.extend(self.in_job_directory(|_| leg.unended(u32::MAX)));

@@ -4,8 +4,7 @@
 use super::{Inode, examine, inode_of};
 use crate::files::location::open_path;
 use crate::files::this_host;
-use regrow_shm::{Board, fd};
-use regrow_sys::borrow;
+use regrow_sys::Role;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::moved;
 use regrow_sys::procfs::path_of;
@@ -40,7 +39,7 @@ pub struct Numbers {
 }
 
 fn may_move() -> bool {
-    Board(borrow(fd::BOARD)).has_real_address()
+    Role::Rank.board().has_real_address()
 }
 
 fn inode_at(path: &[u8]) -> Option<Inode> {

@@ -9,14 +9,14 @@ use crate::children::starts_thread;
 use crate::files::location::{Location, refresh};
 use crate::files::reopen;
 use crate::route::make;
-use crate::undoing::others::{await_lease, is_child, own_family};
+use crate::undoing::others::{await_lease, own_family};
 use libc::*;
-use regrow_shm::{Board, clock, fd};
+use regrow_shm::{Board, clock};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::path_of;
-use regrow_sys::{Op, Returned, Syscall, at, borrow};
+use regrow_sys::{Op, Returned, Role, Syscall, at, borrow, role};
 use rustix::fs::{AtFlags, CWD, OFlags};
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -42,8 +42,8 @@ pub fn is_covered() -> bool {
 
 /// Calls `action` with the trail and this process's family, if that has it.
 fn in_trail<T>(action: impl FnOnce(&Tape, u64) -> Option<T>) -> Option<T> {
-    let board = Board(borrow(fd::LENT_BOARD));
-    let family = (is_child() && WITHIN.get().is_none()).then(own_family)?.ok()?;
+    let board = Role::Child.board();
+    let family = (role::is_child() && WITHIN.get().is_none()).then(own_family)?.ok()?;
     (Tape(&board).get(Word::Owner) == family).then_some(())?;
     WITHIN.set(Some(Kind::Look));
     let result = action(&Tape(&board), family);
@@ -60,11 +60,12 @@ pub fn is_repeating() -> bool {
 #[inline(never)]
 pub fn follow(call: Syscall) -> Option<Returned> {
     let is_start = call.op() == Op::Start;
-    if is_start && is_child() && !starts_thread(call) {
+    if is_start && role::is_child() && !starts_thread(call) {
         descent::note_child();
     }
     let uses_file = || call.has_path() || call.op().takes_descriptor();
-    (is_child() && (uses_file() || present::asks_the_time_or_after_others(call, |_| false))).then_some(())?;
+    (role::is_child() && (uses_file() || present::asks_the_time_or_after_others(call, |_| false)))
+        .then_some(())?;
     in_trail(|tape, family| {
         if matches!(call.op(), Op::Exec(_)) {
             tape.hand_on_descent(descent::own());

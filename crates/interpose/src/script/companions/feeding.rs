@@ -8,7 +8,7 @@ use super::Kept;
 use crate::Session;
 use crate::threads::{self, Patience};
 use regrow_shm::is_plain_output;
-use regrow_sys::Syscall;
+use regrow_sys::{Syscall, role};
 use rustix::fs::OFlags;
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -35,7 +35,7 @@ pub(super) fn note(kept: Option<&Kept>) {
 pub fn before_printing(call: Syscall) {
     if FEEDERS.load(Relaxed) != 0
         && call.stream_written().is_some_and(|fd| FEEDERS.load(Relaxed) & bit(fd) != 0)
-        && threads::is_rank()
+        && role::is_rank()
         && threads::is_recorded_thread()
     {
         threads::enter(Patience::Brief, |session| session.before_feeding(call.int(0)));

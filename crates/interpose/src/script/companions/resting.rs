@@ -12,7 +12,7 @@ use libc::*;
 use regrow_snapshot::running_time;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Returned, Syscall, borrow, failure, procfs, raw};
+use regrow_sys::{Returned, Syscall, borrow, failure, procfs, raw, role};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::OFlags;
 use std::os::fd::RawFd;
@@ -46,7 +46,7 @@ fn may_rest() -> bool {
 /// Comes just before the kernel would get the call. The result is the call's, if it must not be made.
 pub fn rest_in(call: Syscall) -> Option<Returned> {
     match call.number {
-        _ if !crate::script::is_watched() || crate::threads::is_rank() => None,
+        _ if !role::is_in_script() || role::is_rank() => None,
         SYS_read | SYS_readv if call.int(0) >= 0 && call.args[2] != 0 => await_input(call.int(0)),
         SYS_nanosleep => sleep(call, 0, Duration::ZERO),
         SYS_clock_nanosleep if [CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_BOOTTIME].contains(&call.int(0)) => {

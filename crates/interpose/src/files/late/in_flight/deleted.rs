@@ -12,8 +12,7 @@ use crate::files::names::Name;
 use crate::files::table::examine;
 use crate::{Session, doubt};
 use libc::RENAME_EXCHANGE;
-use regrow_shm::{Board, fd};
-use regrow_sys::{Op, Syscall, borrow};
+use regrow_sys::{Op, Role, Syscall};
 use regrow_undo::fence::doubt_about_future;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, OFlags};
@@ -56,7 +55,7 @@ impl Watch {
 impl Session<'_> {
     /// Live, before a `call` that changes these `names`.
     pub(in crate::files) fn doomed_by(&self, call: Syscall, names: &[Name]) -> Option<Doomed> {
-        let board = Board(borrow(fd::BOARD));
+        let board = Role::Rank.board();
         let removes = call.removes_name()
             && !matches!(call.op(), Op::Move { flags, .. } if flags & RENAME_EXCHANGE != 0);
         let may_have_lost_any = board.ranks_here() != 0 || !board.has_real_address();
