@@ -26,7 +26,7 @@ const COMPOSERS: [&str; 11] = [
     "why_missed",
 ];
 /// Functions that only hand on a message that is found elsewhere.
-const RELAYS: &str = "await_lease_keeping before_call begin_epoch check_absentee end end_gap finish_recall flush grant \
+const RELAYS: &str = "await_lease_keeping begin_epoch check_absentee claim end end_gap finish_recall flush grant \
     halt halt_by handle handle_rank is_open judge load lose_script propose read refuse_if_missed replace require_down \
     require_no_fence require_no_handler_news require_no_intruder_unless restart_alone stalled undo_move_for \
     unless_repeating wait_out withdraw_image";

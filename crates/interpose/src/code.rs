@@ -7,6 +7,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::files::turns::{self, Step};
+use crate::loan::reserve_number;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{Session, identity, library_ids, script};
@@ -185,7 +186,7 @@ fn run_kept(call: Syscall) -> Option<Returned> {
         Syscall { number: SYS_close, args: [fd as usize, 0, 0, 0, 0, 0] }.execute();
     }
     let result = launch_kept(call);
-    reserved.into_iter().for_each(crate::undoing::others::reserve_number);
+    reserved.into_iter().for_each(reserve_number);
     result
 }
 

@@ -10,7 +10,7 @@ use crate::files::mapped_words::MappedWords;
 use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::limits::imposed;
-use regrow_sys::process::real_pid;
+use regrow_sys::process::{real_pid, sleep};
 use regrow_sys::{Returned, Syscall, failure, raw};
 use std::arch::global_asm;
 use std::cell::Cell;
@@ -23,6 +23,12 @@ const SIGNAL: usize = 32;
 const SA_RESTORER: usize = 0x0400_0000;
 /// The result of a call that was not made. No program gets it from the kernel.
 const TOO_LATE: Returned = -513;
+
+/// A change is begun only with this much of the lease left, and another is asked for at twice as much.
+pub const LEASE_SLACK: Duration = Duration::from_millis(500);
+pub const NAP: Duration = Duration::from_millis(2);
+/// A process that has waited this long for a lease ends if its daemon has gone.
+pub const ORPHANED: Duration = Duration::from_secs(5);
 
 /// The C library's own handler, if it has set one.
 static DISPLACED: AtomicUsize = AtomicUsize::new(0);
@@ -212,6 +218,29 @@ impl Session<'_> {
     }
 }
 
+/// In a script, a child or a signal handler: waits for a lease, if the call may change a file.
+pub fn await_for(board: &Board<BorrowedFd>, call: Syscall) {
+    if clock() + 2 * LEASE_SLACK >= board.lease() && crate::script::may_change(call) {
+        await_on(board);
+    }
+}
+
+/// The same whatever follows.
+pub fn await_on(board: &Board<BorrowedFd>) {
+    let began = clock();
+    board.wish_for_lease();
+    while clock() + LEASE_SLACK >= board.lease() {
+        // The path of the `regrow` command leads through the daemon's directory in `/proc`.
+        if clock() > began + ORPHANED
+            && rustix::fs::stat(board.regrow()).err() == Some(rustix::io::Errno::NOENT)
+        {
+            let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        }
+        sleep(NAP);
+        board.wish_for_lease();
+    }
+}
+
 /// In a script, a child or a signal handler: makes `form`, which is the program's `call` or stands for it. `None` if
 /// that changes no file, and has not been made.
 pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option<Returned> {
@@ -219,7 +248,7 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     let is_indirect = matches!(call.number, SYS_execve | SYS_execveat | SYS_mmap | SYS_flock | SYS_fcntl);
     let mut is_slow = false;
     while !is_indirect && crate::script::may_change(call) {
-        crate::undoing::others::await_lease(board, call);
+        await_for(board, call);
         crate::files::note_helpers_change(board, call);
         let make = || execute_before(board.lease(), form, &mut None, None, &mut is_slow);
         if let Some(result) = crate::files::in_turn(board, call, make) {

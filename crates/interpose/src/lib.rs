@@ -9,6 +9,7 @@
 //! | `patch` | diverts the C library's system calls, including those that it makes for itself |
 //! | `gate` | has the kernel trap all other system calls |
 //! | `route` | decides which of them concern us, without taking a lock |
+//! | `safeguards` | is the one way in which any process of a rank changes a file |
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
 //! | `code`, `library_ids` | make the rank and its script run the kept copies of programs and libraries |
@@ -39,11 +40,13 @@ mod identity;
 mod last_words;
 mod lease;
 mod library_ids;
+mod loan;
 mod moving;
 mod outage;
 mod patch;
 mod random_device;
 mod route;
+mod safeguards;
 mod script;
 mod session;
 mod signals;
@@ -94,6 +97,7 @@ pub fn divert_system_calls() {
     code::divert_loader();
     files::stdin::watch();
     script::watch();
+    loan::note_loan();
     undoing::others::watch();
     identity::watch();
     unwatched::serve_if_summoned();

@@ -126,7 +126,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     let result = match op {
         _ if let Some(result) = datagrams::route(call) => Some(result),
         _ if let Some(result) = files::sockets::route(call) => Some(result),
-        Op::Send if role::is_child() => undoing::others::route(call),
+        Op::Send if role::is_child() => children::calls::route(call),
         Op::Send if Role::of_helper() == Some(Role::Script) => script::route(call),
         Op::Memory | Op::Sleep | Op::Send | Op::Termination => None,
         Op::Signal if role::is_in_script() && crate::signals::is_wrapped_in_script(call.int(0)) => {
@@ -137,7 +137,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         // Even a rank may yet turn out to have been waiting for the real one.
         Op::Wait if role::is_in_script() => script::route(call),
         _ if Role::of_helper() == Some(Role::Script) => script::route(call),
-        _ if role::is_child() => undoing::others::route(call),
+        _ if role::is_child() => children::calls::route(call),
         Op::Start if role::is_rank() => match children::start(call, stack) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),

@@ -7,6 +7,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+pub mod calls;
 mod commands;
 pub mod exchange;
 mod inherited;
@@ -26,9 +27,9 @@ pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
 use crate::files::{Intent, Lent};
+use crate::loan::{Loan, has_descendants, is_alive};
 use crate::session::Question;
 use crate::threads::{self, Patience};
-use crate::undoing::others::{Loan, has_descendants, is_alive};
 use inherited::{Frames, Offsets};
 use libc::*;
 use pipes::Given;

@@ -5,6 +5,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+use crate::loan::own_family;
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::masks::without_signals;
@@ -40,7 +41,7 @@ fn digest(exec: Syscall) -> u32 {
 /// In a child that still runs the rank's program, before its `exec`. It may try the same words at many paths.
 pub fn note_command(exec: Syscall) {
     let (board, digest) = (Role::Child.board(), digest(exec).into());
-    if let Ok(family) = crate::undoing::others::own_family()
+    if let Ok(family) = own_family()
         && board.command(family)[0] <= family
     {
         let is_only_one = command_of(&board, family).is_none_or(|first| first == digest);

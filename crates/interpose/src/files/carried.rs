@@ -10,6 +10,7 @@ use super::own_disk::this_host;
 use super::scratch::Attributes;
 use super::table::{Found, Version, examine, version_of};
 use crate::Session;
+use crate::loan::has_descendants;
 use crate::session::Question;
 use regrow_shm::Board;
 use regrow_sys::paths::{moved, parent, show};
@@ -284,7 +285,7 @@ impl Session<'_> {
             return;
         }
         // One that is running may have listed a change that it has yet to make.
-        let is_alone = !crate::undoing::others::has_descendants() && !crate::script::has_detached();
+        let is_alone = !has_descendants() && !crate::script::has_detached();
         let Ok(names) = with_lists(&board(), |lists| lists.follow().map(|()| lists.files_of(board().rank())))
         else {
             return;

@@ -9,19 +9,20 @@
 
 use super::ask::Asked;
 use super::claims::{Action, Claim, Rival, Stage, Tick, key};
-use super::late::effects;
+use super::late::{Doomed, effects};
 use super::location::{Location, reopen};
 use super::names::Name;
 use super::pinned::{LOOK_AGAIN, Pinned};
 use super::table::State;
 use crate::Session;
+use crate::safeguards::{self, Actor};
 use crate::session::Question;
 use libc::*;
 use regrow_sys::limits::repeat_signal;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::proc_path;
-use regrow_sys::{Edited, Op, Returned, Role, Syscall, Target, at};
+use regrow_sys::{Edited, Op, Returned, Syscall, Target, at};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,21 @@ pub struct Intent<T> {
     pub before: T,
     /// An earlier incarnation announced it, and may have gone on to make it.
     pub in_doubt: bool,
+}
+
+/// A change that the rank has announced, and is about to make.
+pub struct Announced<'a> {
+    pub claims: &'a [Claim],
+    /// Those that it changes, as they were looked up.
+    names: &'a [Name],
+    doomed: Option<Doomed>,
+}
+
+impl Announced<'_> {
+    /// Only known kinds of file system give such proof.
+    pub fn is_on_server(&self) -> bool {
+        self.names.iter().any(|name| name.directory.id.is_proof() && name.directory.host.is_none())
+    }
 }
 
 /// What a call is about to do to a file that exists.
@@ -226,31 +242,32 @@ impl Session<'_> {
 
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
-        super::await_resumed_ranks(&Role::Rank.board(), call);
-        self.require_no_intruder_for(call);
-        // Only known kinds of file system give such proof.
-        let is_on_server = |name: &Name| name.directory.id.is_proof() && name.directory.host.is_none();
-        // This may take long, so others are not made to wait for it.
-        self.await_lease_for(call, names.iter().any(is_on_server));
+        let mut change = Announced { claims, names, doomed: None };
+        let result = safeguards::change(Actor::Rank(self, &mut change), call);
+        change.doomed.into_iter().filter(|_| result == Some(0)).for_each(|it| it.note_deleted());
+        result.expect("the rank makes what it has announced")
+    }
+
+    /// Marks the claims as begun, and ties the call to the files that they name. The error is the call's result.
+    pub(crate) fn begin_change(
+        &mut self,
+        call: Syscall,
+        change: &mut Announced,
+    ) -> Result<Option<Pinned>, Returned> {
+        let Announced { claims, names, .. } = *change;
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
         let named = names.first().map(|name| Location { path: name.path(), ..name.directory.clone() });
         let edited = || Some(Edit::of(call).ok()??.file);
         self.outside.files.claims.subject = named.or_else(edited).unwrap_or_default();
-        let doomed = self.doomed_by(call, names);
+        change.doomed = self.doomed_by(call, names);
         self.claim(Stage::Begun, claims.to_vec(), None);
-        let pinned = if names.is_empty() { Pinned::of_truncation(call) } else { Pinned::of(call).map(Ok) };
-        let pinned = match pinned.transpose() {
-            Ok(pinned) => pinned,
-            Err(failure) => return failure,
-        };
+        let pinned =
+            if names.is_empty() { Pinned::of_truncation(call).transpose()? } else { Pinned::of(call) };
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
-            return LOOK_AGAIN;
+            return Err(LOOK_AGAIN);
         }
         self.outside.threshold = threshold;
-        let result = self.execute_change(pinned.as_ref().map_or(call, |pinned| pinned.call), claims);
-        let result = pinned.map_or(result, |pinned| pinned.answer(result));
-        doomed.into_iter().filter(|_| result == 0).for_each(|it| it.note_deleted());
-        result
+        Ok(pinned)
     }
 
     pub(super) fn look_at(&mut self, call: Syscall) -> Option<Edit> {

@@ -14,6 +14,7 @@ use super::claims::{Action, Claim, EVERYTHING, Log};
 use super::location::Location;
 use super::names::Name;
 use super::table::Inode;
+use crate::loan::own_family;
 use libc::*;
 use regrow_sys::changes::is_writable;
 use regrow_sys::paths::{MOST_LINKS, join};
@@ -49,7 +50,7 @@ fn with_threads<T>(action: impl FnOnce(&mut BTreeMap<i32, Held>) -> T) -> Option
 /// The log, and what this process's family is called there.
 fn family() -> Result<(Log, String)> {
     let board = Role::Child.board();
-    let name = format!("{}.{}", board.rank(), crate::undoing::others::own_family()?);
+    let name = format!("{}.{}", board.rank(), own_family()?);
     Ok((Log::of_children(board.claims()), name))
 }
 
@@ -77,11 +78,17 @@ pub fn end_claims_of_thread(call: Syscall) {
 }
 
 /// In a child: comes before each call, so that no successor makes a change again over one of the child's.
-pub fn claim_for_child(call: Syscall) -> Result<()> {
-    if let Some(place) = call.place() {
-        claim_for_thread(&claims_by_path(call, place)?)
-    } else {
-        claim_by_descriptor(call)
+pub fn claim_for_child(call: Syscall) {
+    super::trail::before(call);
+    let claim = |_| match call.place() {
+        Some(place) => claim_for_thread(&claims_by_path(call, place)?),
+        None => claim_by_descriptor(call),
+    };
+    match crate::outage::patiently(claim) {
+        // A process that a rank has left running may outlive the job directory.
+        Err(rustix::io::Errno::NOENT) if Role::Child.board().is_dismissed() => {}
+        Err(errno) => regrow_sys::halt_by(&Role::Child.board(), &crate::undoing::complaint(errno)),
+        Ok(()) => {}
     }
 }
 

@@ -6,6 +6,7 @@ use super::turns::{self, Ask};
 use super::{copy, in_pieces, locks, refuse};
 use crate::Session;
 use crate::children::pipes::is_copied_to_logs;
+use crate::loan::reserve_number;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
@@ -295,7 +296,7 @@ impl Session<'_> {
         }
         let result = close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1]);
         let closed = fd::RESERVED.into_iter().filter(|&fd| (first..=last).contains(&(fd as u32)));
-        closed.for_each(crate::undoing::others::reserve_number);
+        closed.for_each(reserve_number);
         self.outside.files.claims.note_closed();
         result
     }

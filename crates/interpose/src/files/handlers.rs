@@ -8,7 +8,8 @@ use super::table::is_listed;
 use super::{concerns_us, paths, sync_for_others};
 use crate::fence::{self, Fence};
 use crate::outage::patiently;
-use crate::undoing::{complaint, others};
+use crate::safeguards::{self, Actor};
+use crate::undoing::complaint;
 use crate::{Session, children};
 use libc::*;
 use regrow_sys::{Edited, Look, Op, Returned, Role, Syscall, Transfer, borrow, halt_by, role};
@@ -60,7 +61,23 @@ fn is_transient(call: Syscall) -> Option<bool> {
 /// Comes before each call that is made from inside Regrow. The result is the call's, if that has been dealt with.
 pub fn before_call(call: Syscall) -> Option<Returned> {
     let is_transient = is_transient(call).filter(|_| role::is_rank())?;
-    let board = Role::Rank.board();
+    IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
+    let changed = safeguards::change(Actor::Unrecorded(Role::Handler), call);
+    if call.open_flags().is_none() {
+        return changed;
+    }
+    let opened = changed.unwrap_or_else(|| call.execute());
+    match usize::try_from(opened).map(|fd| OPENED.get(fd / 64)) {
+        Ok(Some(word)) => drop(word.fetch_or(1 << (opened % 64), SeqCst)),
+        Ok(None) => IS_TABLE_STALE.store(true, SeqCst),
+        Err(_) => {}
+    }
+    Some(opened)
+}
+
+/// Raises the fence, and opens claims that the next session ends.
+pub fn claim(call: Syscall) {
+    let board = Role::Handler.board();
     let mut log = Log::new((board.rank(), 0));
     log.directory = board.claims();
     fence::raise(Fence::Handler, &why_fenced());
@@ -70,20 +87,6 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     }
     super::parted::note_handlers_call(call);
     HAS_NEWS.store(true, SeqCst);
-    IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
-    others::prepare(&board, call).or_else(|| {
-        let changed = crate::lease::change(&board, call, call);
-        if call.open_flags().is_none() {
-            return changed;
-        }
-        let opened = changed.unwrap_or_else(|| call.execute());
-        match usize::try_from(opened).map(|fd| OPENED.get(fd / 64)) {
-            Ok(Some(word)) => drop(word.fetch_or(1 << (opened % 64), SeqCst)),
-            Ok(None) => IS_TABLE_STALE.store(true, SeqCst),
-            Err(_) => {}
-        }
-        Some(opened)
-    })
 }
 
 #[inline]

@@ -11,6 +11,7 @@ pub(crate) use election::Election;
 
 use super::is_in_system;
 use super::own_disk::this_host;
+use crate::lease;
 use crate::script::{is_a_file, named_file};
 use crate::undoing::unsynced;
 use libc::*;
@@ -426,7 +427,7 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     // A daemon that is asked for a lease tells the user that the job directory is away.
     let await_directory = |errno: &Errno| {
         if *errno == Errno::NOTCONN {
-            crate::undoing::others::await_any_lease(board);
+            lease::await_on(board);
         }
     };
     match crate::outage::patiently(|waited| attempt(waited).inspect_err(await_directory)) {

@@ -20,15 +20,15 @@ mod in_flight;
 mod reads;
 
 pub use helpers::{end_helpers_change, note_helpers_change};
-pub use in_flight::MOST_SOUGHT;
+pub use in_flight::{Doomed, MOST_SOUGHT};
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
 use super::location::{Location, THOROUGH, refresh, reopen};
 use super::scratch::is_mapped_anywhere;
 use super::write::Written;
-use crate::Session;
 use crate::outage::patiently;
+use crate::{Session, lease};
 use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_pwrite64};
 use regrow_protocol::halt::MAY_BE_WRONG;
 use regrow_shm::{Board, clock};
@@ -228,7 +228,7 @@ pub fn note_late_call(board: &Board<BorrowedFd>, call: Syscall) {
     let (log, thread) = (helpers_log(board), thread_id());
     let name = format!("{}{thread}", helpers_prefix(board)).into_bytes();
     let _ = patiently(|_| log.write(log.open(&name, OFlags::TRUNC)?, &name_in(call)));
-    crate::undoing::others::await_any_lease(board);
+    lease::await_on(board);
     let _ = patiently(|_| rustix::fs::unlink(log.path(&name)));
 }
 
@@ -247,7 +247,7 @@ pub fn note_unseen_reads(call: Syscall) {
 
 impl Session<'_> {
     /// Live: makes a call that changes what is claimed.
-    pub(super) fn execute_change(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
+    pub(crate) fn execute_change(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
         if self.outside.files.remade.is_due {
             self.note_remade(claims.to_vec(), name_in(call));
         }

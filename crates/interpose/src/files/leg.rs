@@ -6,6 +6,7 @@ use super::location::{Location, open_path};
 use super::own_disk::own_host;
 use super::table::{File, Found, Kind, State, examine, inode_of};
 use crate::Session;
+use crate::loan::reserve_number;
 use regrow_shm::Board;
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::{Syscall, role};
@@ -89,7 +90,7 @@ impl Session<'_> {
     /// Call as each incarnation begins.
     pub(crate) fn join_leg(&mut self) {
         let Some(board) = Board::inherited() else { return };
-        regrow_shm::fd::RESERVED.into_iter().for_each(crate::undoing::others::reserve_number);
+        regrow_shm::fd::RESERVED.into_iter().for_each(reserve_number);
         let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
         let (mut last, mut fates) = (Log::of_children(last), Fates::new());
         last.rank = self.outside.files.claims.rank;

@@ -7,6 +7,7 @@ use super::reopening::with_own;
 use super::scratch::Attributes;
 use super::table::{Kind, State};
 use crate::Session;
+use crate::loan::new_family;
 use crate::session::Question;
 use libc::*;
 use regrow_sys::borrow;
@@ -65,7 +66,7 @@ pub fn sync_for_others() {
     let board = regrow_shm::Board::inherited();
     if let Some(board) = board.as_ref().filter(|board| board.has_unseen_writes() && board.spans_hosts()) {
         // Whatever is still running may write more.
-        board.set_unseen_writes(crate::undoing::others::has_descendants() || crate::script::has_detached());
+        board.set_unseen_writes(crate::loan::has_descendants() || crate::script::has_detached());
         // To open each mount would hang on one that is dead. This waits only for those that have something to write.
         rustix::fs::sync();
     }
@@ -116,7 +117,7 @@ impl Session<'_> {
         Lent {
             scratch: scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect(),
             locked: self.lend_locks(),
-            family: crate::undoing::others::new_family(),
+            family: new_family(),
             is_synced: false,
         }
     }
@@ -136,7 +137,7 @@ impl Session<'_> {
             self.remember(question, |session| {
                 let lent = lent.unwrap_or_else(|| session.halt_for_child());
                 is_live = true;
-                let has_descendants = crate::undoing::others::has_descendants();
+                let has_descendants = crate::loan::has_descendants();
                 if !lent.is_synced {
                     sync_for_others();
                 }

@@ -351,7 +351,7 @@ impl Session<'_> {
     }
 
     /// Live, before any change but a write. Merely to open a file is no use of it.
-    pub(super) fn require_no_intruder_for(&mut self, call: Syscall) {
+    pub(crate) fn require_no_intruder_for(&mut self, call: Syscall) {
         let flags = call.open_flags();
         let is_change = flags.is_none_or(|flags| flags & libc::O_TRUNC != 0);
         self.require_no_intruder_unless(|| if is_change { named_by(call) } else { Vec::new() }, |_| false);

@@ -78,7 +78,7 @@ mod write;
 pub mod writing_through;
 
 pub use append::in_turn;
-pub use change::Intent;
+pub use change::{Announced, Intent};
 pub use child_claims::{claim_everything, claim_for_child, end_claims_of_thread};
 pub use child_locks::lock_for_child;
 pub use claims::Log;

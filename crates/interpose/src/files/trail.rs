@@ -23,10 +23,10 @@ pub use present::{asks_the_time_or_after_others, is_steady};
 use super::claims::{Key, key};
 use super::location::{Location, open_path};
 use super::names::unless_absent;
-use crate::Session;
 use crate::fence::{self, Fence};
+use crate::loan::{has_descendants, own_family};
 use crate::script::{is_a_file, may_change};
-use crate::undoing::others::{await_any_lease, has_descendants, own_family};
+use crate::{Session, lease};
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::changes::is_writable;
@@ -101,9 +101,9 @@ pub(super) fn end(what: &str) {
         require_caught_up(&board);
         Tape(&board).set(Word::Owner, 0);
     }
-    await_any_lease(&board);
+    lease::await_on(&board);
     fence::raise(Fence::Command, &format!("it had {what}"));
-    await_any_lease(&board);
+    lease::await_on(&board);
 }
 
 /// In a child: comes before each call.

@@ -9,7 +9,6 @@ use super::{is_outage, outage_of, waited_in_vain};
 use crate::files::descriptor_named;
 use crate::files::nfs;
 use crate::script;
-use crate::undoing::others;
 use libc::*;
 use regrow_sys::paths::{show, start_of_last};
 use regrow_sys::process::is_command;
@@ -189,8 +188,11 @@ impl FileCall {
             Remedy::Halt => halt_by(&self.role.board(), &self.why_in_doubt(errno)),
             // The checks that come before the call could not see the file either.
             Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
-                let answer =
-                    if self.role == Role::Script { script::route(call) } else { others::route(call) };
+                let answer = if self.role == Role::Script {
+                    script::route(call)
+                } else {
+                    crate::children::calls::route(call)
+                };
                 let answer = answer.or_else(|| crate::code::before_kernel(call));
                 result = answer.unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)

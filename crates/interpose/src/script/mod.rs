@@ -37,7 +37,8 @@ pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, w
 
 pub use family::beside;
 
-use crate::Outside;
+use crate::safeguards::{self, Actor};
+use crate::{Outside, lease};
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
@@ -59,7 +60,7 @@ pub fn watch() {
 
 /// For a process that may yet be the rank, and makes no receipts.
 pub fn await_lease_of_script() {
-    crate::undoing::others::await_any_lease(&board());
+    lease::await_on(&board());
 }
 
 /// In the rank: whether its script has left a process running beside it.
@@ -89,23 +90,19 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_kill if call.int(1) != 0 && waiting::ends_lost_child(call) => Some(0),
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
-        _ => {
-            waiting::forestall(call);
-            companions::before_call(call);
-            fences::before_call(call);
-            if call.number == SYS_kill && call.int(1) != 0 {
-                waiting::note_signal(call);
-            }
-            if let Some(result) = ids::check(&board(), call) {
-                return Some(result);
-            }
-            nameless::check(call);
-            crate::undoing::others::prepare(&board(), call)
-                .or_else(|| crate::files::writing_through::open(&board(), call))
-                .or_else(|| crate::files::lock_for_child(&board(), call))
-                .or_else(|| crate::lease::change(&board(), call, call))
-        }
+        _ => safeguards::change(Actor::Unrecorded(Role::Script), call),
     }
+}
+
+/// Comes before each call. A script claims nothing, so whatever another process could notice needs a fence.
+pub fn raise_fences(call: Syscall) {
+    waiting::forestall(call);
+    companions::before_call(call);
+    fences::before_call(call);
+    if call.number == SYS_kill && call.int(1) != 0 {
+        waiting::note_signal(call);
+    }
+    nameless::check(call);
 }
 
 /// Comes before `prlimit`. A command that dies of the script's own limit has not failed.

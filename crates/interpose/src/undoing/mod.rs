@@ -13,6 +13,7 @@ pub mod times;
 pub mod unsynced;
 
 use crate::Session;
+use crate::loan::Loan;
 use crate::outage::is_outage;
 use regrow_shm::Board;
 use regrow_sys::paths::parent;
@@ -136,8 +137,8 @@ impl Session<'_> {
 
     /// The same for a child. It is watched if it starts while the result is held, even if there is no archive, so that
     /// it meets the same descriptors either way.
-    pub(crate) fn await_lease_for_child(&mut self) -> Option<others::Loan> {
+    pub(crate) fn await_lease_for_child(&mut self) -> Option<Loan> {
         self.await_lease_for_others();
-        Some(others::Loan::begin())
+        Some(Loan::begin())
     }
 }

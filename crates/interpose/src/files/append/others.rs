@@ -7,6 +7,7 @@
 use super::turn::{Pause, unless};
 use crate::files::claims::{Key, Log, key};
 use crate::files::location::Location;
+use crate::lease;
 use crate::outage::patiently;
 use regrow_shm::{Board, clock};
 use regrow_sys::masks::without_signals;
@@ -113,7 +114,7 @@ pub fn in_turn(
             }
             patiently(|_| waiter.end_if_abandoned(&log, file))?;
             pause.sleep();
-            crate::undoing::others::await_any_lease(board);
+            lease::await_on(board);
         }
     };
     // A process that a rank has left running may outlive the job directory.

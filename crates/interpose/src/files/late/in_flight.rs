@@ -15,6 +15,7 @@ mod ending;
 mod fate;
 
 pub use appends::MOST_SOUGHT;
+pub use deleted::Doomed;
 
 use super::effects::{Effect, State};
 use super::{BRIEF, last_read, last_read_if_shown, read_list};

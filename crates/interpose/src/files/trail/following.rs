@@ -8,8 +8,9 @@ use super::{descent, present};
 use crate::children::starts_thread;
 use crate::files::location::{Location, refresh};
 use crate::files::reopen;
+use crate::lease;
+use crate::loan::own_family;
 use crate::route::make;
-use crate::undoing::others::{await_lease, own_family};
 use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::limits::lift_limits;
@@ -125,7 +126,7 @@ fn note(tape: &Tape, step: &Step, family: u64) -> Returned {
     }
     let Ok(Some(what)) = super::judge(call) else { return make(call) };
     // A machine that has been cut off stops here, with no change in doubt.
-    await_lease(tape.0, call);
+    lease::await_for(tape.0, call);
     let written = call.changed_bytes();
     // A handler would wait for the turn that its own thread has, or jump out of it.
     let made = without_signals(|| {
