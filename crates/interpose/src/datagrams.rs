@@ -6,8 +6,8 @@
 
 use crate::fence::{self, Fence};
 use crate::files::claims::Log;
+use crate::network::is_server;
 use crate::outage::patiently;
-use crate::route::is_server;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{Session, files, time};

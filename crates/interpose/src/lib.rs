@@ -42,6 +42,7 @@ mod lease;
 mod library_ids;
 mod loan;
 mod moving;
+mod network;
 mod outage;
 mod patch;
 mod random_device;

@@ -2,21 +2,24 @@
 //!
 //! Any thread may be here at any time. So whether a call is recorded is decided from its arguments
 //! alone, without a lock, and the same way in every incarnation.
+//!
+//! The program's stack may be small (`patch::entry`). So the stages are not inlined, and a call pays only for its own.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+mod machine;
 pub mod renumbering;
 mod variants;
 
 use crate::children::{Start, pipes, segments};
-use crate::files;
-use crate::files::turns::{self, Step};
-use crate::session::Question;
-use crate::threads::{self, Patience};
-use crate::{children, code, datagrams, identity, script, time, undoing};
+use crate::files::turns;
+use crate::outage::others::FileCall;
+use crate::threads;
+use crate::undoing::shared_offsets::OffsetTurn;
+use crate::{children, code, datagrams, files, identity, network, script, signals, time, undoing};
 use libc::*;
 use regrow_sys::table::{BY_LOADER, NUMBERS, is_watched};
-use regrow_sys::{Op, Place, Returned, Role, Syscall, borrow, buffer, failure, role};
+use regrow_sys::{Look, Op, Place, Returned, Role, Syscall, role};
 
 /// The stubs look here before they save any register.
 pub static WATCHED: [bool; NUMBERS] = {
@@ -43,124 +46,62 @@ pub enum Routed {
     StartsChild,
 }
 
+impl From<Option<Returned>> for Routed {
+    fn from(result: Option<Returned>) -> Routed {
+        result.map_or(Routed::Unwatched, Routed::Answered)
+    }
+}
+
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
-pub fn route(call: Syscall, stack: usize) -> Routed {
-    let op = call.op();
-    if op == Op::Start && !children::starts_thread(call) {
+pub fn route(asked: Syscall, stack: usize) -> Routed {
+    let op = asked.op();
+    if op == Op::Start && !children::starts_thread(asked) {
         crate::unplaced_output::note();
         role::expect_child();
     }
     if children::rehearsal::is_copy() {
-        return children::rehearsal::answer(call).map_or(Routed::Unwatched, Routed::Answered);
+        return children::rehearsal::answer(asked).into();
     }
     // A capture closes its own files through the C library, and nothing below may run while memory is being copied.
-    if op == Op::Unwatched || regrow_snapshot::is_copying() {
+    // The recorder's thread has descriptors of its own, whose numbers would be taken for the program's.
+    if op == Op::Unwatched || regrow_snapshot::is_copying() || regrow_undo::is_recorders_thread() {
         return Routed::Unwatched;
-    }
-    // That thread has descriptors of its own, whose numbers would be taken for the program's.
-    if regrow_undo::is_recorders_thread() {
-        return Routed::Unwatched;
-    }
-    if (op.takes_descriptor() || op.place().is_some()) && call.number != SYS_mmap {
+    } else if op == Op::Variant {
+        return Routed::Answered(variants::answer(asked));
+    } else if (op.takes_descriptor() || op.place().is_some()) && asked.number != SYS_mmap {
         crate::note_acting_thread();
     }
-    if op == Op::Variant {
-        return Routed::Answered(variants::answer(call));
-    }
-    if let Some(result) = files::trail::follow(call) {
+    if let Some(result) = files::trail::follow(asked) {
         return Routed::Answered(result);
     }
-    let (asked, mut moved_paths) = (call, Vec::new());
-    let mut call = undoing::redirects::follow(call, &mut moved_paths);
-    if let Some(result) = crate::last_words::before_call(call) {
+    let mut moved_paths = Vec::new();
+    let mut call = undoing::redirects::follow(asked, &mut moved_paths);
+    if let Some(result) = answer_at_once(call, &op) {
         return Routed::Answered(result);
     }
-    regrow_snapshot::note_call(call.number, &call.args);
-    if let Some(result) = code::route(call).or_else(|| identity::answer(call)) {
-        return Routed::Answered(result);
-    }
-    if call.number == SYS_prlimit64 && role::is_in_script() {
-        script::note_limit(call);
-    }
-    if call.number == SYS_prlimit64
-        // A child that shares the rank's memory must leave the rank's limits there.
-        && (role::is_rank() || !role::is_open() && (role::is_in_script() || role::is_child()))
-        && let Some(result) = regrow_sys::limits::answer(call, || identity::getpid())
-    {
-        return Routed::Answered(result);
-    }
-    if threads::is_inside()
-        && let Some(result) = files::handlers::before_call(call)
-    {
-        return Routed::Answered(result);
-    }
-    if (op == Op::Memory || matches!(op, Op::Map { flags, .. } if flags & MAP_FIXED != 0))
-        && let Some(result) = files::before_remapping(call)
-    {
-        return Routed::Answered(result);
-    }
-    if matches!(op, Op::Exec(_) | Op::Exit) {
-        children::note_leaving(call);
-    }
-    if let Some(result) = crate::signals::interrupt_sleep(call) {
-        return Routed::Answered(result);
-    }
+
+    // A thread of the script may be one of the rank's once it has been admitted.
     let pass = script::joining::admit(call);
-    if let Some(result) = crate::signals::watch_termination(call) {
+    if let Some(result) = signals::watch_termination(call) {
         return Routed::Answered(result);
     }
-    files::stdin::before_call(call);
-    script::companions::before_printing(call);
-    if role::is_in_script() && role::is_rank() && !threads::is_inside() {
-        crate::Session::before_early_call(call);
-    }
-    if (role::is_in_script() || role::is_child()) && !role::is_rank() {
+    let helper = Role::of_helper();
+    if helper.is_some() {
         call = files::inventory::with_aliases(call, &mut moved_paths);
-        files::lock_gaps::check_for_others(call);
     }
-    let listed = files::semaphores::list_opening(call);
-    files::note_unseen_reads(call);
-    files::nfs::note_stores(call);
-    let offset_turn = undoing::shared_offsets::OffsetTurn::take(call);
-    let file_call = crate::outage::others::FileCall::begin(call);
-    let result = match op {
-        _ if let Some(result) = datagrams::route(call) => Some(result),
-        _ if let Some(result) = files::sockets::route(call) => Some(result),
-        Op::Send if role::is_child() => children::calls::route(call),
-        Op::Send if Role::of_helper() == Some(Role::Script) => script::route(call),
-        Op::Memory | Op::Sleep | Op::Send | Op::Termination => None,
-        Op::Signal if role::is_in_script() && crate::signals::is_wrapped_in_script(call.int(0)) => {
-            crate::signals::set_action(call)
-        }
-        Op::Signal if !role::is_rank() => crate::signals::set_bare_action(call),
-        Op::Deadline => time::wait(call),
-        // Even a rank may yet turn out to have been waiting for the real one.
-        Op::Wait if role::is_in_script() => script::route(call),
-        _ if Role::of_helper() == Some(Role::Script) => script::route(call),
-        _ if role::is_child() => children::calls::route(call),
-        Op::Start if role::is_rank() => match children::start(call, stack) {
-            Start::Unrecorded => None,
-            Start::Replayed(result) => Some(result),
-            Start::Live => return Routed::StartsChild,
-        },
-        _ if let Some(result) = children::use_shared_offset(call) => Some(result),
-        _ if (op == Op::Pipe || op.takes_descriptor()) && pipes::concerns_us(call) && role::is_rank() => {
-            pipes::route(call)
-        }
-        Op::Clock if role::is_rank() => time::answer(call),
-        _ => answer(call),
+    note(call, &op, helper);
+    let listed = matches!(op, Op::Open { .. }).then(|| files::semaphores::list_opening(call)).flatten();
+    let offset_turn = matches!(op, Op::Write(_) | Op::Copy { .. }).then(|| OffsetTurn::take(call)).flatten();
+    let file_call = FileCall::begin(call);
+
+    let result = match dispatch(call, &op, helper, stack) {
+        Routed::Answered(undoing::redirects::FOLLOW_AGAIN) => return route(asked, stack),
+        Routed::Answered(result) => Some(result),
+        Routed::Unwatched => None,
+        Routed::StartsChild => return Routed::StartsChild,
     };
-    if result == Some(undoing::redirects::FOLLOW_AGAIN) {
-        return route(asked, stack);
-    }
     let is_recorded = result.is_some() && role::is_rank();
-    let result = result.or_else(|| identity::translate_thread(call));
-    let mut result = result.or_else(|| code::before_kernel(call));
-    if result.is_none() && (role::is_open() || role::is_in_script()) {
-        result = script::companions::rest_in(call)
-            .or_else(|| time::wait_through_checkpoints(call))
-            .or_else(|| time::transfer_through_checkpoints(call));
-    }
+    let mut result = result.or_else(|| make_with_care(call));
     if matches!(op, Op::Open { .. }) && role::is_rank() && !threads::is_inside() {
         // Any path, recorded or not, can lead to a channel that a child has.
         let fd = *result.get_or_insert_with(|| call.execute()) as i32;
@@ -174,14 +115,16 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(file_call) = file_call {
         result = Some(file_call.finish(result));
     }
+    // These must outlive the call, so it cannot be left to the C library.
     if pass.is_some() || offset_turn.is_some() || !moved_paths.is_empty() {
         result.get_or_insert_with(|| call.execute());
     }
-    if !is_recorded && !threads::is_inside() {
+    if !matches!(op, Op::Look { at: Look::Status, .. }) {
+        return identity::finish(call, result).into();
+    } else if !is_recorded && !threads::is_inside() {
         result = renumbering::show_unrecorded(call, result);
     }
-    undoing::times::show_to_others(call, identity::finish(call, result))
-        .map_or(Routed::Unwatched, Routed::Answered)
+    undoing::times::show_to_others(call, identity::finish(call, result)).into()
 }
 
 /// Routes a call that takes the place of the program's, and makes it if need be. It must start no child.
@@ -189,184 +132,149 @@ pub fn make(call: Syscall) -> Returned {
     if let Routed::Answered(result) = route(call, 0) { result } else { call.execute() }
 }
 
-/// The call's result, or `None` if the C library should go on and make it.
-fn answer(call: Syscall) -> Option<Returned> {
-    let op = call.op();
-    if op.takes_descriptor() && !files::concerns_us(call) {
-        // Regrow lists the processes too, to learn who else has a scratch file or a semaphore.
-        let is_listing = matches!(op, Op::List(_)) && role::is_rank() && !threads::is_inside();
-        return is_listing.then(|| script::ids::list_in_rank(call))?;
+/// The result of a call that needs none of the rules for files, or that a handler makes while the receipts are in use.
+#[inline(never)]
+fn answer_at_once(call: Syscall, op: &Op) -> Option<Returned> {
+    if let answer @ Some(_) = crate::last_words::before_call(call) {
+        return answer;
+    }
+    regrow_snapshot::note_call(call.number, &call.args);
+    let answer = code::route(call).or_else(|| identity::answer(call));
+    answer.or_else(|| threads::is_inside().then(|| files::handlers::before_call(call))?).or_else(|| match *op
+    {
+        Op::Identity if call.number == SYS_prlimit64 => set_limit(call),
+        Op::Memory => files::before_remapping(call),
+        Op::Map { flags, .. } if flags & MAP_FIXED != 0 => files::before_remapping(call),
+        Op::Exec(_) | Op::Exit => {
+            children::note_leaving(call);
+            None
+        }
+        _ => signals::interrupt_sleep(call),
+    })
+}
+
+fn set_limit(call: Syscall) -> Option<Returned> {
+    if role::is_in_script() {
+        script::note_limit(call);
+    }
+    // A child that shares the rank's memory must leave the rank's limits there.
+    let has_own = if role::is_open() { role::is_rank() } else { Role::of_helper().is_some() };
+    has_own.then(|| regrow_sys::limits::answer(call, || identity::getpid()))?
+}
+
+/// Tells those who have to know of the call before it is made. They may wait or halt, but do not answer it.
+#[inline(never)]
+fn note(call: Syscall, op: &Op, helper: Option<Role>) {
+    files::stdin::before_call(call);
+    if helper.is_some() {
+        files::lock_gaps::check_for_others(call);
+    } else {
+        script::companions::before_printing(call);
+        if role::is_in_script() && !threads::is_inside() {
+            crate::Session::before_early_call(call);
+        }
     }
     match op {
-        Op::Loader | Op::Clock | Op::Start | Op::Pipe => None,
+        Op::Open { .. } | Op::Control { .. } => files::note_unseen_reads(call),
+        Op::Map { .. } => files::nfs::note_stores(call),
+        _ => {}
+    }
+}
+
+#[inline(never)]
+fn dispatch(call: Syscall, op: &Op, helper: Option<Role>, stack: usize) -> Routed {
+    let result = match (op, helper) {
+        _ if let answer @ Some(_) = datagrams::route(call).or_else(|| files::sockets::route(call)) => answer,
+        (Op::Memory | Op::Sleep | Op::Termination, _) | (Op::Send, None) => None,
+        (Op::Signal, _) if role::is_in_script() && signals::is_wrapped_in_script(call.int(0)) => {
+            signals::set_action(call)
+        }
+        (Op::Signal, _) if !role::is_rank() => signals::set_bare_action(call),
+        (Op::Deadline, _) => time::wait(call),
+        // Even a rank may yet turn out to have been waiting for the real one.
+        (Op::Wait, _) if role::is_in_script() => script::route(call),
+        (_, Some(Role::Script)) => script::route(call),
+        (_, Some(_)) => children::calls::route(call),
+        (Op::Start, None) if role::is_rank() => match children::start(call, stack) {
+            Start::Unrecorded => None,
+            Start::Replayed(result) => Some(result),
+            Start::Live => return Routed::StartsChild,
+        },
+        (_, None) if op.takes_descriptor() || *op == Op::Pipe => use_descriptor(call, op),
         _ if !role::is_rank() => None,
-        Op::Identity => children::address(call)
-            .or_else(|| identity::translate_group(call))
-            .or_else(|| identity::translate(call))
-            .or_else(|| script::ids::check_in_rank(call).map(|it| identity::show_group(call, it))),
-        Op::Machine if threads::is_recorded_thread() => ask_machine(call),
-        Op::Machine if call.number == SYS_getrandom && turns::has_thread_used_files() => ask_machine(call),
-        Op::Machine => None,
-        Op::Signal => crate::signals::set_action(call),
+        _ if let Some(place) = op.place() => use_path(call, place),
+        _ => answer_rank(call, op),
+    };
+    result.into()
+}
+
+/// Most such calls concern nobody, and so do not ask whether this is the rank.
+fn use_descriptor(call: Syscall, op: &Op) -> Option<Returned> {
+    match op {
+        _ if let answer @ Some(_) = children::use_shared_offset(call) => answer,
+        _ if pipes::concerns_us(call) && role::is_rank() => pipes::route(call),
+        _ if files::concerns_us(call) && role::is_rank() => files::on_descriptor(call),
+        // Regrow lists the processes too, to learn who else has a scratch file or a semaphore.
+        Op::List(_) if role::is_rank() && !threads::is_inside() => script::ids::list_in_rank(call),
+        _ => None,
+    }
+}
+
+#[inline(never)]
+fn answer_rank(call: Syscall, op: &Op) -> Option<Returned> {
+    match *op {
+        Op::Clock => time::answer(call),
+        Op::Identity => use_id(call),
+        Op::Machine => machine::answer(call),
+        Op::Signal => signals::set_action(call),
         Op::Exec(_) | Op::Exit => children::leave(call),
         Op::Wait => children::wait(call),
-        Op::Network => warn_of_network(call).or_else(|| connect(call)),
+        Op::Network => network::answer(call),
         Op::NewSegment => segments::answer(call),
-        Op::Ipc(what) => segments::answer(call).or_else(|| use_only_once(call, what)),
+        Op::Ipc(what) => segments::answer(call).or_else(|| {
+            segments::use_only_once(call, what);
+            None
+        }),
         Op::MemoryFile => {
             turns::enter(turns::Ask::Descriptor(AT_FDCWD), |session| session.create_in_memory(call))
         }
         Op::Refused(name) => {
             match (call.number == SYS_openat2).then(|| files::without_openat2(call)).flatten() {
-                Some(plain) => answer(plain),
+                Some(plain) => use_path(plain, plain.place()?),
                 None => files::refuse(name, rustix::io::Errno::NOSYS),
             }
         }
-        _ if op.takes_descriptor() => files::on_descriptor(call),
-        _ => {
-            let (place, mut translated) = (call.place()?, call);
-            let mut paths = Vec::new();
-            for Place { argument, .. } in call.places() {
-                if let Some(real) = identity::real_path(call.path(argument)) {
-                    translated = translated.with(argument, paths.push_mut(real).as_ptr() as usize);
-                }
-            }
-            script::ids::check_in_rank(translated);
-            files::on_path(translated, place).or_else(|| (!paths.is_empty()).then(|| translated.execute()))
-        }
-    }
-}
-
-fn ask_machine(call: Syscall) -> Option<Returned> {
-    let filled = match call.number {
-        SYS_sysinfo => Some((0, size_of::<sysinfo>())),
-        SYS_uname => Some((0, size_of::<utsname>())),
-        SYS_getitimer | SYS_timer_gettime | SYS_timerfd_gettime => Some((1, size_of::<itimerspec>())),
-        SYS_adjtimex => Some((0, size_of::<timex>())),
-        SYS_clock_adjtime => Some((1, size_of::<timex>())),
         _ => None,
-    };
-    if let Some((argument, len)) = filled {
-        // The kernel reads some of these before it fills them.
-        // SAFETY: it would use this buffer.
-        let given = || unsafe { buffer(call.args[argument], len) };
-        let mut answer = Some(given().to_vec()).filter(|it| !it.is_empty())?;
-        let result = turns::enter_for(Step::Call, Patience::Brief, |session| {
-            session.remember_filling(Question::about(call.number, 0), &mut answer, |_, answer| {
-                (call.with(argument, answer.as_mut_ptr() as usize).execute(), len)
-            })
-        })?;
-        given().copy_from_slice(&answer);
-        return Some(result);
     }
-    files::in_pieces(call.args[1], files::MOST_RECORDED, |done, len| {
-        let piece = call.with(0, call.args[0] + done).with(1, len);
-        let observe = |session: &mut crate::Session| session.observe_counted(piece, 0);
-        match threads::is_recorded_thread() {
-            true => turns::enter_for(Step::Call, Patience::Brief, observe),
-            false => turns::enter(turns::Ask::Randomness, observe),
+}
+
+#[inline(never)]
+fn use_id(call: Syscall) -> Option<Returned> {
+    children::address(call)
+        .or_else(|| identity::translate_group(call))
+        .or_else(|| identity::translate(call))
+        .or_else(|| script::ids::check_in_rank(call).map(|it| identity::show_group(call, it)))
+}
+
+#[inline(never)]
+fn use_path(mut call: Syscall, place: Place) -> Option<Returned> {
+    let mut paths = Vec::new();
+    for Place { argument, .. } in call.places() {
+        if let Some(real) = identity::real_path(call.path(argument)) {
+            call = call.with(argument, paths.push_mut(real).as_ptr() as usize);
         }
+    }
+    script::ids::check_in_rank(call);
+    files::on_path(call, place).or_else(|| (!paths.is_empty()).then(|| call.execute()))
+}
+
+/// Makes a call that nobody has answered, if the C library could not be left to.
+#[inline(never)]
+fn make_with_care(call: Syscall) -> Option<Returned> {
+    identity::translate_thread(call).or_else(|| code::before_kernel(call)).or_else(|| {
+        (role::is_open() || role::is_in_script()).then_some(())?;
+        script::companions::rest_in(call)
+            .or_else(|| time::wait_through_checkpoints(call))
+            .or_else(|| time::transfer_through_checkpoints(call))
     })
-}
-
-/// Lets the call be made, and halts the job if replay comes to it.
-pub fn use_only_once(call: Syscall, what: &'static str) -> Option<Returned> {
-    threads::enter(Patience::Endless, |session| session.use_only_once(call.number, what));
-    None
-}
-
-impl crate::Session<'_> {
-    pub(crate) fn use_only_once(&mut self, number: i64, what: &'static str) {
-        if self.intend(Question::about(number, 0), |_| ()).in_doubt {
-            self.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
-        }
-        self.outside.has_used_ipc = true;
-        self.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
-        self.recorder.await_lease();
-    }
-}
-
-/// Whether an address is that of a server, other than those that the C library asks for names. It does that in whichever
-/// thread first needs one, and to ask twice does no harm.
-pub fn is_server(address: &[u8]) -> bool {
-    const SERVICES: [&[u8]; 11] = [
-        b"/var/run/nscd/",
-        b"/run/nscd/",
-        b"/run/systemd/",
-        b"/var/lib/sss/",
-        b"/var/run/nslcd/",
-        b"/run/nslcd/",
-        b"/var/run/samba/winbindd/",
-        b"/run/samba/winbindd/",
-        b"/var/run/avahi-daemon/",
-        b"/run/avahi-daemon/",
-        b"/dev/log",
-    ];
-    const SERVICE_PORTS: [u16; 5] = [0, 53, 111, 389, 636];
-    let Some((family, rest)) = address.split_first_chunk() else { return false };
-    match i32::from(sa_family_t::from_ne_bytes(*family)) {
-        AF_UNIX => !rest.is_empty() && !SERVICES.iter().any(|service| rest.starts_with(service)),
-        AF_INET | AF_INET6 => {
-            rest.first_chunk().is_some_and(|&port| !SERVICE_PORTS.contains(&u16::from_be_bytes(port)))
-        }
-        _ => false,
-    }
-}
-
-/// Whether the call opens a connection to anything but a name service.
-pub fn reaches_server(call: Syscall) -> bool {
-    // SAFETY: the kernel would read this address.
-    let address = || unsafe { buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
-    // To connect a datagram socket sends nothing, and is how programs find out their own address.
-    let kind = || rustix::net::sockopt::socket_type(borrow(call.int(0).max(0)));
-    call.number == SYS_connect
-        && is_server(address())
-        && kind().is_ok_and(|kind| kind != rustix::net::SocketType::DGRAM)
-}
-
-/// What passes through a connection is not recorded, so replay must not ask a server for the same again.
-fn connect(call: Syscall) -> Option<Returned> {
-    reaches_server(call).then_some(())?;
-    let question = Question::about(call.number, 0);
-    let in_doubt = threads::enter(Patience::Endless, |session| {
-        let in_doubt = session.intend(question, |_| ()).in_doubt;
-        (!in_doubt).then(|| session.recorder.await_lease());
-        in_doubt
-    })?;
-    // This may wait for long, and for another thread.
-    let made =
-        (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
-    threads::enter(Patience::Endless, |session| {
-        let result = session.remember(question, |_| made.unwrap_or(0));
-        if result == 0 || [EINPROGRESS, EINTR].map(failure).contains(&result) {
-            if made.is_none() {
-                session
-                    .recorder
-                    .halt("it connected to a server, and what passed between them was not recorded".into());
-            }
-            session.await_lease_to_ask(call);
-            session.warn_once("server", || {
-                "connects to a server. The job will halt if that has to be replayed".into()
-            });
-        }
-        result
-    })
-}
-
-/// Local sockets are left out: the C library tries one whenever it looks up a user.
-fn warn_of_network(call: Syscall) -> Option<Returned> {
-    let family = i32::from(call.input::<sa_family_t>(1)?);
-    let port = u16::from_be(call.input::<[u16; 2]>(1).filter(|_| matches!(family, AF_INET | AF_INET6))?[1]);
-    // Port zero is how the C library finds out which of its addresses it would use.
-    if port != 0 || call.number == SYS_bind {
-        threads::enter(Patience::Brief, |session| {
-            session.warn_once("socket", || {
-                format!(
-                    "uses a network socket (port {port}). What passes through it is not recorded, and a \
-                     checkpoint cannot bring it back"
-                )
-            });
-        });
-    }
-    None
 }

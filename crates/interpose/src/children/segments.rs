@@ -6,6 +6,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::Session;
+use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::process::real_pid;
@@ -43,7 +44,22 @@ pub fn answer(call: Syscall) -> Option<Returned> {
     })?
 }
 
+/// Lets the call be made, and halts the job if replay comes to it.
+#[inline(never)]
+pub fn use_only_once(call: Syscall, what: &'static str) {
+    threads::enter(Patience::Endless, |session| session.use_only_once(call.number, what));
+}
+
 impl Session<'_> {
+    fn use_only_once(&mut self, number: i64, what: &'static str) {
+        if self.intend(Question::about(number, 0), |_| ()).in_doubt {
+            self.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
+        }
+        self.outside.has_used_ipc = true;
+        self.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
+        self.recorder.await_lease();
+    }
+
     /// Comes before the rank can tell another process anything.
     pub(crate) fn disclose_segments(&mut self) {
         let untold = std::mem::take(&mut self.outside.children.untold_segments);

@@ -6,6 +6,7 @@ use super::paths::SSSD;
 use super::stand_ins::areas_in;
 use super::table::Version;
 use crate::Outside;
+use crate::network::is_server;
 use libc::{AF_INET, AF_INET6, AF_UNIX};
 use regrow_code::{Client, Found};
 use regrow_snapshot::{Origin, Substitute, Surroundings};
@@ -36,8 +37,7 @@ fn origin(path: &[u8]) -> Origin {
 
 fn is_service(address: &[u8]) -> bool {
     let Some((&family, [_, ..])) = address.split_first_chunk() else { return false };
-    matches!(u16::from_ne_bytes(family).into(), AF_UNIX | AF_INET | AF_INET6)
-        && !crate::route::is_server(address)
+    matches!(u16::from_ne_bytes(family).into(), AF_UNIX | AF_INET | AF_INET6) && !is_server(address)
 }
 
 /// The kept copies of the large files of the system's that this process has mapped. Any other is copied into the image.

@@ -185,7 +185,7 @@ pub fn read(call: Syscall) -> Option<Returned> {
 
 /// The rank is about to take bytes from it that no receipt will hold.
 pub fn before_transfer(call: Syscall) {
-    crate::route::use_only_once(call, "`splice` or the like on its stdin");
+    crate::children::segments::use_only_once(call, "`splice` or the like on its stdin");
     threads::enter(Patience::Endless, |session| session.catch_up_with_stdin());
 }
 

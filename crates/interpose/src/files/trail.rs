@@ -121,7 +121,8 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
     let lasts = |what: &str| Ok(Some(what.into()));
     let is_server = |start: usize, len: usize| {
         // SAFETY: the kernel would read this address.
-        start != 0 && crate::route::is_server(unsafe { buffer(start, (len as socklen_t as usize).min(128)) })
+        start != 0
+            && crate::network::is_server(unsafe { buffer(start, (len as socklen_t as usize).min(128)) })
     };
     let has_server = |it: msghdr| is_server(it.msg_name as usize, it.msg_namelen as usize);
     match call.number {

@@ -6,7 +6,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::datagrams::{address, destination};
-use crate::route::is_server;
+use crate::network::is_server;
 use libc::*;
 use regrow_sys::{Syscall, role};
 use regrow_undo::UndoRecorder;
