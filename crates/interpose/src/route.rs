@@ -70,6 +70,8 @@ pub fn route(asked: Syscall, stack: usize) -> Routed {
         return Routed::Answered(variants::answer(asked));
     } else if (op.takes_descriptor() || op.place().is_some()) && asked.number != SYS_mmap {
         crate::note_acting_thread();
+    } else if matches!(op, Op::Exec(_)) {
+        children::begin_unseen_shell();
     }
     if let Some(result) = files::trail::follow(asked) {
         return Routed::Answered(result);

@@ -215,8 +215,12 @@ pub fn note_leaving(call: Syscall) {
     } else if IS_RANKS_IMAGE.load(Relaxed) && role::is_child() {
         rehearsal::note_command(call);
     }
-    // The C library makes the shell of `system` while its caller is inside Regrow, so that begins unseen.
-    if call.number == SYS_execve && is_ranks_child && threads::is_inside() {
+}
+
+/// Comes first before `exec`. The C library makes the shell of `system` while its caller is inside Regrow, so that begins
+/// unseen. It shares the rank's memory, so if it lifted the limits before this, it would take lifted ones for the program's.
+pub fn begin_unseen_shell() {
+    if role::is_open() && !role::is_rank() && threads::is_inside() {
         impose_on_child(false);
     }
 }
