@@ -4,17 +4,9 @@
 //! A checkpoint brings the canary back. A rank that starts from nothing has been given a new one by the kernel.
 
 use crate::Session;
+use crate::areas::main_stack;
 use crate::session::Question;
 use std::arch::asm;
-use std::ops::Range;
-
-/// The main thread's stack, as far as it has ever grown.
-pub fn main_stack() -> Option<Range<usize>> {
-    let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
-    let (start, rest) = maps.lines().find(|line| line.ends_with("[stack]"))?.split_once('-')?;
-    let address = |text| usize::from_str_radix(text, 16).ok();
-    Some(address(start)?..address(rest.split(' ').next()?)?)
-}
 
 impl Session<'_> {
     /// The process must have one thread, which must be running on the library's stack.

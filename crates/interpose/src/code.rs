@@ -326,14 +326,12 @@ fn mapped_code() -> Vec<(Range<usize>, Vec<u8>)> {
 
 /// Each area of memory at which a file is mapped, and whether as code.
 pub fn mapped_files() -> Vec<(Range<usize>, bool, Vec<u8>)> {
-    let area = |line: &[u8]| {
-        let mut fields = line.splitn(6, |&byte| byte == b' ');
-        let (start, end) = str::from_utf8(fields.next()?).ok()?.split_once('-')?;
-        let addresses = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
-        let (is_code, path) = (fields.next()?.contains(&b'x'), fields.nth(3)?.trim_ascii_start());
-        (path.starts_with(b"/") && !path.starts_with(b"/memfd:")).then(|| (addresses, is_code, path.to_vec()))
-    };
-    procfs::read(real_pid() as u32, "maps").split(|&byte| byte == b'\n').filter_map(area).collect()
+    crate::areas::select(real_pid(), |it| {
+        let (addresses, is_code) =
+            (it.start as usize..it.end as usize, i32::from(it.protection) & PROT_EXEC != 0);
+        (it.name.starts_with(b"/") && !it.name.starts_with(b"/memfd:"))
+            .then(|| (addresses, is_code, it.name.to_vec()))
+    })
 }
 
 fn build() -> &'static Result<Vec<Name>, String> {

@@ -25,6 +25,7 @@
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
 
+mod areas;
 mod background;
 mod canary;
 mod children;
@@ -57,7 +58,7 @@ mod undoing;
 mod unplaced_output;
 mod unwatched;
 
-pub use canary::main_stack;
+pub use areas::main_stack;
 pub use children::{is_starting_child, print_before_abort};
 pub use code::become_kept_program;
 pub use files::handlers::has_news as has_handler_news;

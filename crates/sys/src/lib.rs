@@ -12,6 +12,7 @@ pub mod changes;
 mod halt;
 pub mod limits;
 pub mod masks;
+pub mod mounts;
 mod op;
 pub mod paths;
 pub mod process;

@@ -1,4 +1,4 @@
-//! What `/proc` says of processes, descriptors and mounts.
+//! What `/proc` says of processes and their descriptors.
 //!
 //! The C library's ways to read a file or list a directory would come back here, or use the program's heap.
 
@@ -16,7 +16,10 @@ pub fn read_at(path: &[u8]) -> Vec<u8> {
     if let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) {
         loop {
             bytes.reserve(bytes.len().max(512));
-            if !matches!(rustix::io::read(&file, rustix::buffer::spare_capacity(&mut bytes)), Ok(1..)) {
+            if !matches!(
+                rustix::io::read(&file, rustix::buffer::spare_capacity(&mut bytes)),
+                Ok(1..) | Err(rustix::io::Errno::INTR)
+            ) {
                 break;
             }
         }
@@ -26,7 +29,12 @@ pub fn read_at(path: &[u8]) -> Vec<u8> {
 
 /// Empty if the process has gone.
 pub fn link(pid: u32, name: &str) -> Vec<u8> {
-    rustix::fs::readlink(format!("/proc/{pid}/{name}"), Vec::new()).unwrap_or_default().into_bytes()
+    link_at(&format!("/proc/{pid}/{name}"))
+}
+
+/// Empty if it cannot be read.
+pub fn link_at(path: &str) -> Vec<u8> {
+    rustix::fs::readlink(path, Vec::new()).unwrap_or_default().into_bytes()
 }
 
 pub fn name(pid: u32) -> String {
@@ -69,7 +77,7 @@ pub fn proc_path(fd: RawFd) -> String {
 }
 
 pub fn path_of(fd: RawFd) -> Vec<u8> {
-    rustix::fs::readlink(proc_path(fd), Vec::new()).unwrap_or_default().into_bytes()
+    link_at(&proc_path(fd))
 }
 
 pub fn flags_and_offset((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
@@ -88,4 +96,15 @@ pub fn list(directory: &str) -> impl Iterator<Item = u32> + use<> {
 /// A process and all above it, from the bottom.
 pub fn lineage(pid: u32) -> impl Iterator<Item = u32> {
     std::iter::successors(Some(pid), |&pid| parent(pid))
+}
+
+/// Every process that this one can see, but itself.
+pub fn other_processes() -> impl Iterator<Item = u32> {
+    let own = crate::process::real_pid() as u32;
+    list("/proc").filter(move |&pid| pid != own)
+}
+
+/// The path in `/proc` of each descriptor that a process has.
+pub fn descriptors(pid: u32) -> impl Iterator<Item = String> {
+    list(&format!("/proc/{pid}/fd")).map(move |fd| format!("/proc/{pid}/fd/{fd}"))
 }

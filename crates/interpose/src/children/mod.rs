@@ -317,16 +317,14 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
     if !is_a_copy && scratch.is_empty() {
         return false;
     }
-    let maps = std::fs::read("/proc/self/maps").unwrap_or_default();
-    String::from_utf8_lossy(&maps).lines().filter(|line| !line.contains("memfd:regrow-")).any(|line| {
-        let mut fields = line.split_whitespace();
-        let (access, inode) = (fields.nth(1).unwrap_or(""), fields.nth(2).and_then(|it| it.parse().ok()));
+    crate::areas::any("self", |area| {
         // The child may make its copy writable. It claims that only for a file that had a name when it was mapped.
-        let start = line.split('-').next().and_then(|it| usize::from_str_radix(it, 16).ok()).unwrap_or(0);
-        let is_nameless = line.ends_with(" (deleted)");
+        let (start, is_nameless) = (area.start as usize, area.name.ends_with(b" (deleted)"));
         let is_unclaimed = is_nameless && !crate::files::has_file(start..start + 1);
-        let is_scratch = is_nameless && scratch.iter().any(|file| Some(file.1) == inode);
-        is_scratch || is_a_copy && access.ends_with('s') && (is_unclaimed || access.contains('w'))
+        let is_scratch = is_nameless && scratch.iter().any(|file| file.1 == area.inode);
+        let is_writable = i32::from(area.protection) & PROT_WRITE != 0;
+        !area.name.starts_with(b"/memfd:regrow-")
+            && (is_scratch || is_a_copy && area.shared && (is_unclaimed || is_writable))
     })
 }
 

@@ -156,10 +156,8 @@ pub fn is_replaced_one_alive(own: &Log) -> Result<bool> {
 /// Whether a process's locks on `file` last as long as that on its `holder`. On an own disk, that shows that it still runs.
 fn outlast(file: RawFd, holder: BorrowedFd) -> Result<bool> {
     let [one, other] = [rustix::fs::fstat(borrow(file))?.st_dev, rustix::fs::fstat(holder)?.st_dev];
-    let is_nfs_3 = |device| {
-        let is_nfs_3 = |fields: &[Vec<u8>]| fields.windows(2).any(|it| it == [&b"-"[..], b"nfs"]);
-        super::writing_through::mounts().iter().any(|it| it.0 == device && is_nfs_3(&it.1))
-    };
+    let is_nfs_3 =
+        |device| regrow_sys::mounts::read().iter().any(|it| it.device == device && it.kind == b"nfs");
     Ok(one == other || regrow_undo::is_on_own_disk(holder) || is_nfs_3(one) && is_nfs_3(other))
 }
 

@@ -26,7 +26,7 @@ use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_snapshot::{Replacement, STAND_IN, SharedMemory, Substitute};
 use regrow_sys::paths::show;
-use regrow_sys::procfs::path_of;
+use regrow_sys::procfs::{self, path_of};
 use regrow_sys::{Returned, Syscall, borrow, failure, role};
 use regrow_undo::copies::{Fate, Fates};
 use regrow_undo::identity::FileId;
@@ -133,7 +133,7 @@ impl Mapping {
 
     /// Live. `None` if the file has been deleted.
     fn file_now(&mut self) -> Option<OwnedFd> {
-        let path = self.name_in_kernel();
+        let path = mapped_name(self.addresses());
         let is_deleted = path.as_deref().is_some_and(is_gone);
         // A copy may take the path of one that has been deleted.
         path.into_iter().filter(|_| !is_deleted).for_each(|path| self.file.at.path = path);
@@ -141,16 +141,6 @@ impl Mapping {
             .at
             .find(if is_deleted { Duration::ZERO } else { Duration::from_millis(100) })
             .filter(|file| !is_gone(&path_of(file.as_raw_fd())))
-    }
-
-    /// `None` if the kernel has it in several parts.
-    fn name_in_kernel(&self) -> Option<Vec<u8>> {
-        let Range { start, end } = self.addresses();
-        Some(
-            rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new())
-                .ok()?
-                .into_bytes(),
-        )
     }
 
     fn span(&self) -> Range<u64> {
@@ -253,22 +243,22 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
     None
 }
 
+/// `None` if the kernel has the mapping in several parts.
+fn mapped_name(Range { start, end }: Range<usize>) -> Option<Vec<u8>> {
+    Some(procfs::link_at(&format!("/proc/self/map_files/{start:x}-{end:x}"))).filter(|it| !it.is_empty())
+}
+
 /// The file that has a shared mapping at this address, and the offset there, as the kernel has them.
 /// It may be called from `realloc`, so it asks for no large block of memory.
 pub fn shared_file_at(address: usize) -> Option<(Vec<u8>, u64)> {
     let maps = rustix::fs::open(c"/proc/self/maps", OFlags::CLOEXEC, Mode::empty()).ok()?;
     let parse = |line: &[u8]| {
-        let mut words = line.split(|byte| b" -".contains(byte)).filter(|word| !word.is_empty());
-        let number = |word: &[u8]| usize::from_str_radix(str::from_utf8(word).ok()?, 16).ok();
-        let (start, end) = (number(words.next()?)?, number(words.next()?)?);
-        // The access, such as `r--s`, may have been split.
-        words
-            .find(|word| word.ends_with(b"s") || word.ends_with(b"p"))
-            .filter(|word| word.ends_with(b"s"))?;
-        let offset = number(words.next().filter(|_| (start..end).contains(&address))?)? + (address - start);
-        let path =
-            rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new()).ok()?;
-        Some((path.into_bytes(), offset as u64))
+        let area = regrow_snapshot::Area::parse(line).ok();
+        let area = area.filter(|it| it.shared && (it.start..it.end).contains(&(address as u64)))?;
+        Some((
+            mapped_name(area.start as usize..area.end as usize)?,
+            area.offset + (address as u64 - area.start),
+        ))
     };
     let (mut chunk, mut line) = ([0; 1024], Vec::new());
     while let len @ 1.. = rustix::io::read(&maps, &mut chunk).ok()? {
@@ -836,7 +826,7 @@ impl Session<'_> {
         let is_done = if mapping.pages.is_some() {
             // Its private pages are replay's.
             call.with(3, (call.int(3) & !MAP_FIXED_NOREPLACE | MAP_FIXED) as usize).execute() >= 0
-        } else if let Some(name) = mapping.name_in_kernel().filter(|_| mapping.is_whole) {
+        } else if let Some(name) = mapped_name(mapping.addresses()).filter(|_| mapping.is_whole) {
             !is_gone(&path) && name == path || exchange(call) >= 0
         } else {
             let own = mapping.addresses();

@@ -15,9 +15,8 @@ use super::{Files, MOST_RECORDED};
 use crate::Session;
 use crate::session::Question;
 use libc::*;
-use regrow_sys::paths::{parent, show};
-use regrow_sys::process::real_pid;
-use regrow_sys::procfs::proc_path;
+use regrow_sys::paths::parent;
+use regrow_sys::procfs::{self, proc_path};
 use regrow_sys::{Returned, Syscall, at, borrow, failure};
 use regrow_undo::identity::FileId;
 use rustix::fs::{
@@ -26,7 +25,6 @@ use rustix::fs::{
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::os::unix::ffi::OsStrExt;
 
 /// A larger file is most likely an old version that is being replaced, and will not be read again.
 const MOST_KEPT: u64 = 64 << 20;
@@ -411,36 +409,24 @@ pub(super) fn try_lease(fd: RawFd, kind: i32) -> Returned {
     }
 }
 
-fn list(path: &std::path::Path) -> impl Iterator<Item = std::path::PathBuf> + use<> {
-    std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path())
-}
-
 /// Some file systems show another device there, so only the number is compared.
-fn has_mapped(process: &std::path::Path, inode: Inode) -> bool {
-    let (number, maps) = (inode.1.to_string(), std::fs::read(process.join("maps")).unwrap_or_default());
-    show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number))
+fn has_mapped(pid: u32, inode: Inode) -> bool {
+    crate::areas::any(pid, |it| it.inode == inode.1)
 }
 
 /// By any process that this user may inspect.
 pub(super) fn is_mapped_anywhere(inode: Inode) -> bool {
-    list("/proc".as_ref()).any(|process| has_mapped(&process, inode))
+    procfs::list("/proc").any(|pid| has_mapped(pid, inode))
 }
 
 /// Looks at the descriptors of every process that this user may inspect.
 pub(super) fn is_open_elsewhere(inode: Inode) -> bool {
-    let own = real_pid().to_string();
-    let is_other = |path: &std::path::PathBuf| {
-        path.file_name()
-            .is_some_and(|name| name.as_bytes()[0].is_ascii_digit() && name.as_bytes() != own.as_bytes())
-    };
     let is_file = |descriptor| {
         let status = rustix::fs::statx(CWD, descriptor, AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
         status.is_ok_and(|status| inode_of(&status) == inode)
     };
     // A mapping outlasts its descriptor.
-    list("/proc".as_ref())
-        .filter(is_other)
-        .any(|process| list(&process.join("fd")).any(is_file) || has_mapped(&process, inode))
+    procfs::other_processes().any(|pid| procfs::descriptors(pid).any(is_file) || has_mapped(pid, inode))
 }
 
 /// As near to `path` as possible: a scratch file may grow too large for memory, or be linked there.

@@ -16,16 +16,14 @@ use crate::Session;
 use crate::session::Question;
 use libc::*;
 use regrow_sys::limits::lift_limits;
-use regrow_sys::paths::show;
 use regrow_sys::process::real_pid;
-use regrow_sys::procfs::path_of;
+use regrow_sys::procfs::{self, path_of};
 use regrow_sys::{Role, Syscall, borrow, buffer, halt_by};
 use regrow_undo::identity::FileId;
 use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub type Contents = [u8; size_of::<sem_t>()];
@@ -38,7 +36,7 @@ static IS_TRAPPING: AtomicBool = AtomicBool::new(false);
 #[derive(Default)]
 pub struct Semaphores {
     /// By address: what the kernel's list of mappings calls each, and the file that the program takes it for.
-    own: BTreeMap<usize, (String, Inode)>,
+    own: BTreeMap<usize, (Inode, Inode)>,
     /// A child has been given them, and has not been proved to be gone.
     may_be_shared: bool,
     /// The program's action for `SIGSEGV`, while it is displaced.
@@ -71,17 +69,10 @@ impl Semaphores {
 }
 
 /// The device and the inode of each shared mapping of one page that a process has.
-fn shared_pages(process: &str) -> BTreeMap<usize, String> {
-    let parse = |line: &str| {
-        let [range, access, _, device, inode] = *Vec::from_iter(line.split_whitespace()).first_chunk()?;
-        let (start, end) = range.split_once('-')?;
-        let (start, end) = (usize::from_str_radix(start, 16).ok()?, usize::from_str_radix(end, 16).ok()?);
-        (end - start == PAGE && access.ends_with('s')).then(|| (start, format!("{device} {inode}")))
-    };
-    show(&std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default())
-        .lines()
-        .filter_map(parse)
-        .collect()
+fn shared_pages(process: impl std::fmt::Display) -> BTreeMap<usize, Inode> {
+    crate::areas::select(process, |it| {
+        (it.shared && it.end - it.start == PAGE as u64).then_some((it.start as usize, (it.device, it.inode)))
+    })
 }
 
 /// `Some` if this is how the C library maps a semaphore. Only a live call reads what it holds.
@@ -178,20 +169,9 @@ pub fn list_opening(call: Syscall) -> Option<OwnedFd> {
 fn may_be_opened(path: &[u8], own: RawFd) -> bool {
     let is_listed = open_directory()
         .is_none_or(|it| test(it.as_raw_fd(), &lock_of(path, Strength::Exclusive)) != Ok(None));
-    let list =
-        |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let (name, own) = (path_of(own), PathBuf::from(format!("/proc/{}/fd/{own}", real_pid())));
-    let processes = other_processes().chain([real_pid()]);
-    let mut links = processes.flat_map(|pid| list(format!("/proc/{pid}/fd").into()));
-    is_listed
-        || links.any(|link| {
-            link != own && rustix::fs::readlink(link, Vec::new()).is_ok_and(|it| it.as_bytes() == name)
-        })
-}
-
-fn other_processes() -> impl Iterator<Item = i32> {
-    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(|&pid| pid != real_pid())
+    let (name, own) = (path_of(own), format!("/proc/{}/fd/{own}", real_pid()));
+    let mut links = procfs::other_processes().chain([real_pid() as u32]).flat_map(procfs::descriptors);
+    is_listed || links.any(|link| link != own && procfs::link_at(&link) == name)
 }
 
 /// What a semaphore without a name holds, if that is as it was mapped and no other process has it. A thread that has
@@ -254,7 +234,7 @@ impl Session<'_> {
         if !semaphores.may_be_shared || children.has_unreaped() || children.has_descendants {
             return;
         }
-        let mut objects = other_processes().flat_map(|pid| shared_pages(&pid.to_string()).into_values());
+        let mut objects = procfs::other_processes().flat_map(|pid| shared_pages(pid).into_values());
         semaphores.may_be_shared =
             !semaphores.own.is_empty() && objects.any(|it| semaphores.own.values().any(|own| own.0 == it));
     }

@@ -5,9 +5,9 @@
 
 use libc::{MAP_FIXED, MAP_PRIVATE, MAP_SHARED, MREMAP_DONTUNMAP, SYS_madvise, SYS_mmap, SYS_mremap};
 use regrow_snapshot::{STAND_IN, has_private_pages};
+use regrow_sys::Syscall;
 use regrow_sys::paths::show;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Syscall, procfs};
 use std::ops::Range;
 use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
 
@@ -42,9 +42,8 @@ pub fn areas_in(range: Range<usize>) -> Vec<Area> {
             name: it.name.into(),
         }
     };
-    let maps = procfs::read(real_pid() as u32, "maps");
-    let all = maps.split(|&byte| byte == b'\n').flat_map(regrow_snapshot::Area::parse);
-    all.filter(|it| it.inode != 0).map(describe).filter(|it| overlap(&it.addresses(), &range)).collect()
+    let is_within = |it: &regrow_snapshot::Area| overlap(&(it.start as usize..it.end as usize), &range);
+    crate::areas::select(real_pid(), |it| (it.inode != 0 && is_within(&it)).then(|| describe(it)))
 }
 
 fn overlap(one: &Range<usize>, other: &Range<usize>) -> bool {

@@ -4,7 +4,7 @@
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::paths::parent;
-use regrow_sys::{Returned, Syscall, at};
+use regrow_sys::{Returned, Syscall, at, mounts};
 use rustix::fs::{AtFlags, Mode, OFlags};
 use std::os::fd::{AsFd, BorrowedFd};
 
@@ -36,38 +36,11 @@ pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
     status.into_iter().flatten().for_each(|status| board.note_changed_system(status.st_dev));
 }
 
-/// Each mount's device, and the fields that follow it in the kernel's table.
-pub(super) fn mounts() -> Vec<(u64, Vec<Vec<u8>>)> {
-    let (mut table, mut piece) = (Vec::new(), vec![0; 1 << 16]);
-    if let Ok(file) = rustix::fs::open(c"/proc/thread-self/mountinfo", OFlags::CLOEXEC, Mode::empty()) {
-        while let Ok(len @ 1..) = rustix::io::retry_on_intr(|| rustix::io::read(&file, &mut piece[..])) {
-            table.extend_from_slice(&piece[..len]);
-        }
-    }
-    let mount = |line: &[u8]| {
-        let mut fields = line.split(|&byte| byte == b' ');
-        let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
-        Some((makedev(major.parse().ok()?, minor.parse().ok()?), fields.map(Vec::from).collect()))
-    };
-    table.split(|&byte| byte == b'\n').filter_map(mount).collect()
-}
-
 /// Where the file systems that have been noted are mounted, other than that of the device `except`.
 pub(super) fn changed_mounts(board: &Board<BorrowedFd>, except: Option<u64>) -> Vec<Vec<u8>> {
     let is_changed = board.changed_systems();
-    let changed = mounts().into_iter().filter(|it| is_changed(it.0) && Some(it.0) != except);
-    changed.filter_map(|(_, fields)| Some(unescape(fields.get(1)?))).collect()
-}
-
-/// The kernel writes a space or a backslash as three octal digits.
-fn unescape(path: &[u8]) -> Vec<u8> {
-    let mut parts = path.split(|&byte| byte == b'\\');
-    let mut plain = parts.next().unwrap_or_default().to_vec();
-    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
-        plain.push(digits.iter().fold(0, |sum: u8, digit| sum << 3 | digit & 7));
-        plain.extend_from_slice(rest);
-    }
-    plain
+    let changed = mounts::read().into_iter().filter(|it| is_changed(it.device) && Some(it.device) != except);
+    changed.map(|it| it.point).collect()
 }
 
 /// Makes the call, if it opens such a file for writing.
@@ -99,6 +72,5 @@ mod tests {
         assert!(open(O_RDONLY).is_empty());
         let device = |path: &[u8]| rustix::fs::stat(path).ok().map(|status| status.st_dev);
         assert!(open(O_WRONLY | O_CREAT).iter().any(|mount| device(mount) == device(b"/dev/shm")));
-        assert_eq!(unescape(br"/a\040b\134"), br"/a b\");
     }
 }

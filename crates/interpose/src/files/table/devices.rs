@@ -7,8 +7,7 @@ use crate::files::claims::{Key, key};
 use crate::route::renumbering::publish;
 use libc::makedev;
 use regrow_sys::limits::lift_limits;
-use regrow_sys::paths::show;
-use regrow_sys::procfs;
+use regrow_sys::mounts::{self, Mount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -26,16 +25,13 @@ struct Mounts(BTreeMap<Key, u64>);
 impl Mounts {
     fn read() -> Mounts {
         let _lifted = lift_limits();
-        Mounts::parse(&procfs::read_at(b"/proc/thread-self/mountinfo"))
+        Mounts::of(mounts::read())
     }
 
-    fn parse(table: &[u8]) -> Mounts {
-        let mount = |line: &str| {
-            let mut fields = line.split(' ');
-            let ((major, minor), point) = (fields.nth(2)?.split_once(':')?, fields.nth(1)?);
-            Some((key(&point), makedev(major.parse().ok()?, minor.parse().ok()?)))
-        };
-        Mounts(show(table).lines().filter(|it| !it.contains(" - autofs ")).filter_map(mount).collect())
+    fn of(all: Vec<Mount>) -> Mounts {
+        Mounts(
+            all.into_iter().filter(|it| it.kind != b"autofs").map(|it| (key(&it.point), it.device)).collect(),
+        )
     }
 
     fn names_of(&self, real: u64) -> Vec<Key> {
@@ -120,7 +116,7 @@ mod tests {
     fn mounts(all: &[(u32, &str, &str)]) -> Mounts {
         let line =
             |(minor, point, kind): &(u32, &str, &str)| format!("9 1 0:{minor} / {point} rw - {kind} x rw\n");
-        Mounts::parse(String::from_iter(all.iter().map(line)).as_bytes())
+        Mounts::of(mounts::parse(String::from_iter(all.iter().map(line)).as_bytes()))
     }
 
     fn after_seeing(first: &Mounts) -> Devices {
