@@ -4,8 +4,6 @@
 //! receipts is checked against the first incarnation's. The rank's children are never run again, so they
 //! run whatever is installed, apart from Regrow's own library.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::files::turns::{self, Step};
 use crate::loan::reserve_number;
 use crate::session::Question;

@@ -9,8 +9,6 @@
 //! crash/unfinished      the core file that is being written
 //! ```
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::signals::{self, Action};
 use libc::*;
 use regrow_shm::Board;

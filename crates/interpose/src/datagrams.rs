@@ -2,18 +2,16 @@
 //!
 //! What comes back is not recorded, and will not come again. So the job halts if a successor listens for an answer.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::fence::{self, Fence};
 use crate::files::claims::Log;
 use crate::network::is_server;
-use crate::outage::patiently;
+use crate::outage::insist;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{Session, files, time};
 use libc::*;
 use regrow_sys::process::thread;
-use regrow_sys::{Returned, Role, Syscall, borrow, buffer, halt_by, role};
+use regrow_sys::{Returned, Role, Syscall, borrow, buffer, role};
 use rustix::fs::OFlags;
 use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -196,8 +194,7 @@ fn count_step(thread: usize, number: u64) -> Option<(usize, u64)> {
             }
         }
     };
-    patiently(count)
-        .unwrap_or_else(|errno| halt_by(&board, &format!("it cannot use the job directory: {errno}")))
+    insist(&board, count)
 }
 
 fn leave_out(call: Syscall) {

@@ -12,9 +12,9 @@
 
 use crate::Session;
 use crate::files::claims::Log;
-use crate::outage::patiently;
+use crate::outage::{insist, patiently};
 use regrow_shm::Board;
-use regrow_sys::{halt_by, role};
+use regrow_sys::role;
 use rustix::fs::OFlags;
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;
@@ -85,11 +85,6 @@ fn board() -> Option<Board<BorrowedFd<'static>>> {
     role::find_board().filter(|board| !board.is_dismissed())
 }
 
-fn in_job_directory<T>(board: &Board<BorrowedFd>, action: impl Fn(&Log) -> Result<T>) -> T {
-    patiently(|_| action(&Log::of_rank(board)))
-        .unwrap_or_else(|errno| halt_by(board, &format!("it cannot use the job directory: {errno}")))
-}
-
 /// `words` are the reason of a successor's halt, and start with "it" or "its". A fence that stands keeps its first words.
 ///
 /// Wait for the lease after this and not before, so that a successor sees the fence of every change that was made.
@@ -106,7 +101,8 @@ pub fn raise(fence: Fence, words: &str) {
         _ => u64::MAX,
     };
     let words = words[..words.floor_char_boundary(LONGEST_WORDS)].replace('\n', " ");
-    in_job_directory(&board, |log| {
+    let log = Log::of_rank(&board);
+    insist(&board, |_| {
         let file = log.open(&fence.name(log.rank, board.incarnation()), OFlags::APPEND | OFlags::SYNC)?;
         log.write(&file, format!("\n{epoch} {words}").as_bytes())
     });
@@ -143,7 +139,7 @@ pub fn lower(fence: Fence) {
 /// A copy of the job directory lacks the fences that were raised on other machines.
 pub fn standing(fence: Fence) -> Option<String> {
     let board = board()?;
-    in_job_directory(&board, |log| find(log, fence, board.incarnation()))
+    insist(&board, |_| find(&Log::of_rank(&board), fence, board.incarnation()))
 }
 
 fn find(log: &Log, fence: Fence, incarnation: u32) -> Result<Option<String>> {

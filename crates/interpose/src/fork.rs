@@ -4,8 +4,6 @@
 //!
 //! The heap, the runtime and the limits need this. A copy only tries Regrow's other locks.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use libc::{CLONE_VM, SYS_clone, SYS_clone3, SYS_fork};
 use regrow_sys::limits::impose_on_child;
 use regrow_sys::masks::without_signals;

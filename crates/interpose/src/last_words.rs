@@ -3,8 +3,6 @@
 //! Many handlers print a line and raise the signal again. The rank's successor gets no signal, so it would not print that
 //! line, and the job would halt for a replay that differs. Such a line goes to stderr, which a replay need not repeat.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use libc::*;
 use regrow_sys::process::thread;
 use regrow_sys::{Returned, Syscall, buffer, raw};

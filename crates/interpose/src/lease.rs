@@ -3,8 +3,6 @@
 //! To look at the clock and then make the call leaves a gap. So a timer is set for the end of the lease, and its handler
 //! turns back a thread that has not yet entered the kernel. A call that is merely slow is not disturbed.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::Session;
 use crate::files::mapped_words::MappedWords;
 use libc::*;

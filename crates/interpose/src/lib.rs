@@ -25,6 +25,8 @@
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
 
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
 mod areas;
 mod background;
 mod canary;

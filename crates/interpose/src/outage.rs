@@ -4,10 +4,12 @@ pub mod others;
 
 use crate::Session;
 use regrow_protocol::roster::SEE_TO_SERVER;
-use regrow_sys::Returned;
+use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
+use regrow_sys::{Returned, halt_by};
 pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 /// How long a rank waits before it says so.
@@ -18,6 +20,21 @@ pub fn patiently<T>(attempt: impl FnMut(Duration) -> Result<T>) -> Result<T> {
     let _lifted = lift_limits();
     // No thread can start while the user is at the limit on processes.
     regrow_undo::outage::wait_out(|&errno| is_outage(errno) || errno == Errno::AGAIN, attempt)
+}
+
+/// The same in the job directory, for a process that has no session. Any other error halts the job.
+pub fn insist<T>(board: &Board<BorrowedFd>, attempt: impl FnMut(Duration) -> Result<T>) -> T {
+    patiently(attempt)
+        .unwrap_or_else(|errno| halt_by(board, &format!("it cannot use the job directory: {errno}")))
+}
+
+/// Halts the job for such an error, unless the rank has left this process running. That may outlive the job directory.
+pub fn halt_unless_dismissed<T>(board: &Board<BorrowedFd>, outcome: Result<T>) {
+    if let Err(errno) = outcome
+        && !board.is_dismissed()
+    {
+        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
+    }
 }
 
 /// For a call that changes nothing. A signal may end the opening of a named pipe.

@@ -5,8 +5,6 @@
 //!
 //! The program's stack may be small (`patch::entry`). So the stages are not inlined, and a call pays only for its own.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 mod machine;
 pub mod renumbering;
 mod variants;

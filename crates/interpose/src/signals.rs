@@ -17,8 +17,6 @@
 //! The runtimes of Fortran, and libraries such as PETSc, catch every fatal signal in order to report it. A signal from outside
 //! is a failure of the rank all the same, so it never reaches such a handler, whose report replay would not repeat.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::fence::{self, Fence};
 use crate::{children, core_file, last_words, script, threads};
 use libc::*;

@@ -3,8 +3,6 @@
 //! A command or a script's program is traced instead, if it can be (`tracer`). Any other counts as a change to every file,
 //! makes a resume from an earlier archive refuse, and marks its computer ([`regrow_code::unwatched`]).
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 mod paths;
 mod proxy;
 mod tracee;

@@ -5,8 +5,6 @@
 //! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job, unless
 //! nothing has come of its start yet ([`Session::is_start_void`]). So does a process that a child has left in the background, until the rank has seen that it has ended.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 pub mod calls;
 mod commands;
 pub mod exchange;

@@ -3,8 +3,6 @@
 //!
 //! Each call that could change something outside the copy only seems to succeed.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::loan::own_family;
 use libc::*;
 use regrow_shm::Board;

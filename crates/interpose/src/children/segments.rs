@@ -3,8 +3,6 @@
 //! A segment of `IPC_PRIVATE` is found only by its id. If it has gone before the rank next communicates, changes something
 //! or starts a child, then nobody has learnt that. It was plain memory, and replay makes another.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};

@@ -3,8 +3,6 @@
 //! The rank takes in what such a child has left as if it had waited. Only its status remains, which is plain memory, and
 //! answers the program's wait whenever that comes. The kernel keeps the child until then, so that no other gets its id.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::waiting::{CODE, INFO, USAGE};
 use crate::Outside;
 use libc::*;

@@ -133,7 +133,7 @@ impl Session<'_> {
         self.begin_append(fd, &bytes[made.len..], claim, has_turn);
         let flag = (self.outside.files.table[fd].found.flags & libc::O_APPEND == 0).then_some(true);
         let written = self.write_leased(fd, &bytes[made.len..], None, flag);
-        if written < 0 && self.is_uncached(fd) && !self.is_deleted_on_server(fd) {
+        if written < 0 && self.is_uncached(fd) && !super::nfs::is_deleted_on_server(fd) {
             self.halt_if_outage(fd, written);
         }
         let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
@@ -190,9 +190,9 @@ impl Session<'_> {
 
     fn end_of_file(&mut self, fd: RawFd) -> u64 {
         let is_remote = self.outside.files.table[fd].found.at.host.is_none();
-        self.wait_out("find the end of a file", |session| {
+        self.wait_out("find the end of a file", |_| {
             true_size_where(borrow(fd), is_remote)
-                .or_else(|errno| if session.is_deleted_on_server(fd) { Ok(0) } else { Err(errno) })
+                .or_else(|errno| if super::nfs::is_deleted_on_server(fd) { Ok(0) } else { Err(errno) })
         })
     }
 

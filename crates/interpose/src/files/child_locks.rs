@@ -5,6 +5,7 @@ use super::kernel_locks::*;
 use super::location::Location;
 use super::lock_holders::{self, PATIENCE, STILL_HELD, Vigil};
 use super::lock_records::Strength;
+use crate::outage::halt_unless_dismissed;
 use libc::EINTR;
 use regrow_shm::{Board, clock};
 use regrow_sys::{Op, Returned, Syscall, borrow, failure, halt_by};
@@ -45,11 +46,11 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
         }
     }
     // A rank that borrowed a shared lock in order to write would not meet this one.
-    if wanted.strength == Strength::Shared
-        && let Err(errno) = crate::outage::patiently(|_| log.note_unrecorded(key, Strength::Shared))
-        && !board.is_dismissed()
-    {
-        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
+    if wanted.strength == Strength::Shared {
+        halt_unless_dismissed(
+            board,
+            crate::outage::patiently(|_| log.note_unrecorded(key, Strength::Shared)),
+        );
     }
     let (held, mut pauses, began) = (shown_locks_replaced_by(fd, &wanted), None, clock());
     // The kernel might wait for good.

@@ -12,6 +12,7 @@ pub(crate) use election::Election;
 use super::is_in_system;
 use super::own_disk::this_host;
 use crate::lease;
+use crate::outage::insist;
 use crate::script::{is_a_file, named_file};
 use crate::undoing::unsynced;
 use libc::*;
@@ -430,10 +431,8 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
             lease::await_on(board);
         }
     };
-    match crate::outage::patiently(|waited| attempt(waited).inspect_err(await_directory)) {
-        Ok(None) => {}
-        Ok(Some(refusal)) => halt_by(board, &refusal),
-        Err(errno) => halt_by(board, &format!("it cannot use the job directory: {errno}")),
+    if let Some(refusal) = insist(board, |waited| attempt(waited).inspect_err(await_directory)) {
+        halt_by(board, &refusal);
     }
 }
 

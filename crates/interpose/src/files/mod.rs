@@ -14,8 +14,6 @@
 //!
 //! When replay ends, real files take the placeholders' places (`attach`).
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 mod append;
 mod ask;
 mod attach;

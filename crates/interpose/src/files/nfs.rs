@@ -181,10 +181,6 @@ pub(super) fn open_despite_creation(call: Syscall) -> Returned {
 }
 
 impl Session<'_> {
-    pub(super) fn is_deleted_on_server(&self, fd: RawFd) -> bool {
-        is_deleted_on_server(fd)
-    }
-
     /// Whether `ESTALE` may be the answer for a file or a directory that the rank has open, or works in.
     pub(crate) fn has_any_deleted_on_server(&self) -> bool {
         self.outside.files.table.select(|it| it.found.at.host.is_none()).into_iter().any(is_deleted_on_server)
@@ -236,7 +232,7 @@ impl Session<'_> {
     /// An append has to go through the cache. Only there does the kernel keep those of one machine apart.
     pub(super) fn prepare_transfer(&mut self, fd: RawFd) -> Result<()> {
         flush_stores(borrow(fd)).unwrap_or_else(|errno| {
-            if !self.is_deleted_on_server(fd) {
+            if !is_deleted_on_server(fd) {
                 self.halt_unstored(fd, errno)
             }
         });

@@ -3,8 +3,6 @@
 //!
 //! If the name can no longer be had, the socket gets one that nobody knows. That halts the job if the rank still needs it.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::turns::{self, Ask};
 use crate::Session;
 use crate::session::Question;

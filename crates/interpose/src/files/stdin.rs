@@ -3,8 +3,6 @@
 //! The rank's reads and polls are receipts, so replay leaves the pipe alone. The rank knows how far it and its children had
 //! got, and drops that much before anybody reads on.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::MOST_RECORDED;
 use super::turns::{self, Ask};
 use crate::Session;

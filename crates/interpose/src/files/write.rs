@@ -866,7 +866,7 @@ impl Session<'_> {
         write: impl Fn(&mut Self) -> Returned,
     ) -> Returned {
         let result = write(self);
-        let Some(errno) = self.outage_in(fd, result).filter(|_| !self.is_deleted_on_server(fd)) else {
+        let Some(errno) = self.outage_in(fd, result).filter(|_| !super::nfs::is_deleted_on_server(fd)) else {
             return result;
         };
         let mut failed = errno;

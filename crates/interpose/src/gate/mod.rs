@@ -3,8 +3,6 @@
 //! The kernel makes only the calls that come from this library's code. For any other it sends `SIGSYS`, and the handler
 //! sends the thread on to `route`, as if its instruction had been diverted. See `journal/own-system-calls.md`.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 mod cancel;
 pub mod collectors;
 mod sigsys;

@@ -2,8 +2,6 @@
 //!
 //! No command gets such an id, and whatever else has one on this computer is hidden from them.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
 use crate::route;

@@ -1,7 +1,5 @@
 //! The rank's first ids in its own view of `/proc`.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::ids::{GROUP, PARENT, PID, SESSION, START, gettid, is_thread, meant_thread, shown_tid};
 use crate::threads;
 use libc::{SYS_readlink, SYS_readlinkat};

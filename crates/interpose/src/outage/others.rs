@@ -3,8 +3,6 @@
 //! A call that does the same however often it is made is tried again. Any other waits for the server before it is made.
 //! If it fails all the same, it may have taken effect or dropped earlier writes, and the job halts.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::{is_outage, outage_of, waited_in_vain};
 use crate::files::descriptor_named;
 use crate::files::nfs;

@@ -1,7 +1,5 @@
 //! Puts the numbers by which the program knows a file into the answers of `stat`. The table of files chooses them.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use libc::*;
 use regrow_sys::{Returned, Syscall, buffer};
 use std::collections::BTreeMap;

@@ -3,8 +3,6 @@
 //! The board lists them. A call with such an id is made with the present one, no new process gets one, and a wait for a
 //! child that is now the keeper's is answered from the list.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::{board, halt};
 use crate::identity::script::{id_of, make_with_id, shown_pid};
 use libc::*;

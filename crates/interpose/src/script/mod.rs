@@ -9,8 +9,6 @@
 //! | while the program runs | the processes that wait for the rank come back with it (`waiting`, `keeping`), and so do those beside it (`companions`) |
 //! | after the program | its last lines run again, unless they have raised a fence |
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 mod alarm;
 mod changes;
 pub mod companions;

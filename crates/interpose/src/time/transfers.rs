@@ -1,8 +1,6 @@
 //! Transfers that a signal handler ends: one on a socket with a timeout, and one that has moved some of its bytes and waits
 //! to move the rest. A checkpoint must end neither.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::waits::{attempt, wait_through_checkpoints};
 use libc::*;
 use regrow_snapshot::{Attempt, running_time};

@@ -1,8 +1,6 @@
 //! Waits that the kernel does not restart after a signal handler. A checkpoint parks threads in one, and the program must
 //! not notice. So they are made again, for the time that is left.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::{timespec, timeval};
 use libc::*;
 use regrow_snapshot::{Attempt, running_time};

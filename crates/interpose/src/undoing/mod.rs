@@ -2,8 +2,6 @@
 //! `regrow_undo` keeps that. This module tells it what a call is about to do (`calls`), in the rank itself and in the
 //! children and scripts around it (`others`).
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 pub mod calls;
 pub mod others;
 pub mod redirects;

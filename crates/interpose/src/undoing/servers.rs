@@ -3,8 +3,6 @@
 //! That leaves out what does no harm twice: looking up a name, asking about the queue or the job itself, and calling a
 //! socket at which the job listens or nobody does.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::datagrams::{address, destination};
 use crate::network::is_server;
 use libc::*;

@@ -3,8 +3,6 @@
 //! It makes any that concerns the job's files or processes itself, with the program's descriptors and working directory.
 //! Since it is watched like any command, all that holds for a command's calls then holds for the program's.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::paths::{in_kernel, is_kernels};
 use super::tracee::{Descriptor, PAGE, Tracee};
 use crate::files::trail;

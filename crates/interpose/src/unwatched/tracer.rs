@@ -3,8 +3,6 @@
 //! That *tracer* is a shell that gets no further than loading the library. It lives as long as the program and its
 //! descendants, unless one of those does something that it cannot follow. It then marks the computer, and lets them go.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::proxy::{self, Verdict};
 use super::tracee::Tracee;
 use crate::files::trail;

@@ -8,11 +8,11 @@ use super::turn::{Pause, unless};
 use crate::files::claims::{Key, Log, key};
 use crate::files::location::Location;
 use crate::lease;
-use crate::outage::patiently;
+use crate::outage::{halt_unless_dismissed, patiently};
 use regrow_shm::{Board, clock};
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Op, Returned, Syscall, borrow, halt_by, returned, role};
+use regrow_sys::{Op, Returned, Syscall, borrow, returned, role};
 use rustix::fs;
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -117,12 +117,7 @@ pub fn in_turn(
             lease::await_on(board);
         }
     };
-    // A process that a rank has left running may outlive the job directory.
-    if let Err(errno) = take_turn()
-        && !board.is_dismissed()
-    {
-        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
-    }
+    halt_unless_dismissed(board, take_turn());
     made.unwrap_or_else(make)
 }
 

@@ -5,10 +5,11 @@
 
 use super::{changes, may_elect_by_mkdir, viewer, with_lists};
 use crate::files::claims::key;
+use crate::outage::insist;
 use regrow_shm::Board;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
-use regrow_sys::{Made, Op, Returned, Syscall, failure, halt_by};
+use regrow_sys::{Made, Op, Returned, Syscall, failure};
 use regrow_undo::own_disks::{Change, Lists};
 use rustix::io::{Errno, Result};
 use std::os::fd::BorrowedFd;
@@ -41,8 +42,7 @@ impl Election {
         // Each step is repeated by itself in an outage, since a second listing would pass for a neighbour's.
         let step = |action: &dyn Fn(&mut Lists) -> Result<bool>| {
             let attempt = |_| crate::files::require_own_directory().and_then(|()| with_lists(board, action));
-            crate::outage::patiently(attempt)
-                .unwrap_or_else(|errno| halt_by(board, &format!("it cannot use the job directory: {errno}")))
+            insist(board, attempt)
         };
         board.note_own_disk_in_use();
         let (path, is_alone) = (&self.path[..], step(&|lists| Ok(lists.is_group_alone(board.ranks_here()))));

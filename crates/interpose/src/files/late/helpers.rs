@@ -12,13 +12,13 @@ use crate::files::file_times::calendar;
 use crate::files::location::{Location, open_path};
 use crate::files::names::{Name, unless_absent};
 use crate::files::this_host;
-use crate::outage::patiently;
+use crate::outage::{halt_unless_dismissed, patiently};
 use libc::*;
 use regrow_nfs::Process;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::thread_id;
-use regrow_sys::{Op, Syscall, at, borrow, halt_by, role};
+use regrow_sys::{Op, Syscall, at, borrow, role};
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::Result;
@@ -84,11 +84,7 @@ pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
     let (log, bytes) = (Log::of_rank(board), postcard::to_stdvec(&(by, file)).expect("a Vec has room"));
     let _lifted = lift_limits();
     let flags = if is_on_own_disk { OFlags::empty() } else { OFlags::SYNC };
-    if let Err(errno) = patiently(|_| log.write(log.open(&own_name(board), flags)?, &bytes))
-        && !board.is_dismissed()
-    {
-        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
-    }
+    halt_unless_dismissed(board, patiently(|_| log.write(log.open(&own_name(board), flags)?, &bytes)));
     NOTED.set(noted);
 }
 

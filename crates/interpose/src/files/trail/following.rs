@@ -1,7 +1,5 @@
 //! In a process whose family has a trail: notes each call there, or repeats it from there.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::step::{Answer, Kind, Stamp, Step, glance, source, stamp};
 use super::tape::{Deed, Former, NAP, Tape, Word};
 use super::{descent, present};

@@ -3,8 +3,6 @@
 //! Others may have acted on changes that it has yet to ask for. So a look that the trail does not answer halts the job, unless
 //! it is at the looker itself, at the operating system or at the machine.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use super::step::is_followed_file;
 use libc::*;
 use regrow_sys::paths::components;

@@ -1,7 +1,5 @@
 //! What one call is to a trail: how it is known again, and what the program learns from it.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::files::claims::{Key, key};
 use crate::files::is_in_system;
 use crate::files::location::Location;

@@ -9,8 +9,6 @@
 //!
 //! Any other raises [`Fence::Companion`], which the next checkpoint ends.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::fence::{self, Fence};
 use crate::files::trail;
 use crate::outage::patiently;

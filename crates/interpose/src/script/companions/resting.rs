@@ -3,8 +3,6 @@
 //!
 //! These waits are made of naps, between which it looks at the board. Signals are blocked meanwhile, and looked for too.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
-
 use crate::script::image::{self, Taken};
 use crate::script::waiting::{NAPS, lengthen};
 use crate::script::{board, family, joining, members, sharing};
