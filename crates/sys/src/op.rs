@@ -279,16 +279,18 @@ impl Syscall {
 
     /// The other path of a call that has two.
     pub fn second_place(&self) -> Option<Place> {
-        match self.op() {
-            Op::Move { to: place, .. } | Op::Link { from: place, .. } => Some(place),
-            _ => None,
-        }
+        self.places().nth(1)
     }
 
     /// Every path that the kernel looks up, that of a program too.
     pub fn places(&self) -> impl Iterator<Item = Place> + use<> {
-        let first = if let Op::Exec(place) = self.op() { Some(place) } else { self.place() };
-        first.into_iter().chain(self.second_place())
+        let (first, second) = match self.op() {
+            Op::Exec(place) => (Some(place), None),
+            Op::Move { from, to, .. } => (Some(from), Some(to)),
+            Op::Link { from, to } => (Some(to), Some(from)),
+            op => (op.place(), None),
+        };
+        first.into_iter().chain(second)
     }
 
     pub fn has_path(&self) -> bool {
