@@ -1,0 +1,102 @@
+# Layers in `interpose`
+
+## The problem
+
+Fixes to the handling of files kept causing new bugs ([tests of the fixes](tests-of-the-fixes.md)). Three things in the code's shape helped them to.
+
+- Each feature decoded system calls for itself. Twelve files named `renameat2`, and the copies disagreed.
+- The rank, a child, a script and a signal handler each had their own list of what comes before a change.
+- The helpers that everything uses lay in the modules for files and scripts, so 170 files formed one cycle of imports.
+
+The plan has five steps. Three are done: a crate at the bottom, one table of calls, and one sequence of safeguards. [The other two](#what-remains) would let a simulator drive this code.
+
+## What was done
+
+| | 50d663ca | After |
+|---|--:|--:|
+| Lines of `interpose` that name a system call | 1,132 | 721 |
+| Files that name `renameat2` | 12 | 2, and one test |
+| Lines of the function `route` | 142 | 75 |
+| Files in the cycle of imports, by one tool | 170 | 152 |
+| Lines of `interpose` | 38,384 | 37,232 |
+| The same with `sys`, and without tests | 37,211 | 37,567 |
+
+**The code was meant to shrink, and has grown by 1%.** The type `Op` and its table are longer than the matches that they replace, and 207 of the 356 lines are imports.
+A search found no code here that only keeps old programs or experiments running. The estimate had been a saving of 2,000 lines. That assumed that the four sequences were copies, and they were mostly different.
+
+**`sys`** has raw calls, limits, masks of signals, paths, `/proc`, halting and roles. It depends on `shm`, since to halt is to write on the board.
+
+**The table** is `Syscall::op`. An `Op` holds numbers and says where the pointers are, so decoding reads no memory, and works on a traced program's call too.
+
+**The safeguards** are `safeguards::change`. Each role's order is what it was.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Hand the `Op` from function to function, or decode where it is needed? | Decode again, which is one jump. Only `route` hands it on | A call is rewritten on its way, for aliases, redirects and pinned directories. A pair of call and `Op` could go stale, and would add 48 bytes to each frame |
+| Derive the tracer's table of arguments from `Op`? | No | That table also says which calls a tracer may make, so it would have widened the emulation |
+| A trait with a step for each safeguard, or one function that matches on the role? | The function, in which the whole order can be read | The rank's steps are receipts and share almost no code with the others', so the trait had two unrelated implementations |
+| One order for all roles? | No. A child claims and then records. The rank records and then marks its claim as begun | Other ranks wait for a claim that has begun, and a record may take long. To move the child's claim would lengthen the time between its record and its call |
+
+## Checking that old and new agree
+
+A throwaway test made the private decoders public in both trees, and printed what 15 of them said of 135,422 calls: every number, and 1,500 seeded mixtures of flags, descriptors and paths for each call on files.
+With every decoder converted and no disagreement settled yet, the two million lines were the same but for a pipe's inode number.
+It could not reach the decoders that act as they decide: the undo records, the rank's dispatch on descriptors, and NFS. Whole jobs cover those.
+
+What lasts is `cargo test -p regrow-sys`, which makes each call that has a path on the real kernel, and compares that with the table.
+
+## The disagreements
+
+Each was kept through the conversion, and then settled in a commit of its own. All were found by reading. Only the first was also shown with a whole job; the others have a unit test of one decoder each.
+
+| Forms | What differed | Now |
+|---|---|---|
+| `mknod`; `chown` and `setxattr` by path | No list of an own disk had the file. **After a move, a rank found it missing, and the job exited with 0** | listed, so the job halts |
+| `preadv2` and `pwritev2` with no offset | A datagram was not recorded. A script's line missed its fence and the log of `tee` | as `readv` and `writev` |
+| `rmdir` and `unlinkat` | Only the second waited for all resumed ranks | both do |
+| `execveat` and `execve` | Only the second's path was refreshed, redirected, checked against the lists and kept in a trail | both are |
+| `fcntl` and `flock` on a script's stand-in | The first got a lock that excluded nobody | both halt |
+| `O_EXCL` without `O_CREAT` | A tracer took it not to follow a link | as the kernel does |
+| What makes two changes the same | A rank's replay ignored six calls' flags, and a trail compared bytes that the kernel ignores | `Syscall::operands` |
+
+These still differ. A traced program's `pwritev2` to stdout does not reach the log of `tee`. `futimens` is not listed for an own disk, though `fchmod` is.
+A child's `openat2` raises a fence and keeps an undo record, but is neither claimed nor listed.
+
+## A race that the tests met
+
+Under load, the shell of `system` sometimes had the hard limit on descriptors for its soft one. That looked like a fault of the move to `sys`, but 50d663ca showed it in 2 of 796 shells.
+The shell shares the rank's memory, and its trail lifted the limits before it had put its own back. It so noted another thread's lifted limit as the program's. With the two in the other order, none of 2,400 failed.
+
+**A wrong guess:** a child pins its directory before the lists can make a lost one again, so its first file there should fail after a move. It does not, since a rank makes all its directories as it arrives.
+
+## Cost
+
+On eight cores of a busy computer, with old and new by turns, no difference showed above the noise.
+
+| Benchmark | New over old |
+|---|---|
+| `bench/readings`, 15 rows | 0.58 to 1.17 |
+| `bench/files --rows 'small$' --in /dev/shm`, 8 rows of 5 turns | 0.96 to 1.12 |
+| The same on a disk that others were using, 8 rows of 3 turns | 0.90 to 1.29 |
+| A write to `/dev/null`, which is only routed | 1.08 to 1.28 of 0.65 µs, before `places` was made to decode once |
+
+A second thread's calls use the program's stack. Of 26 calls on a painted stack, the depth changed by between -224 and +272 bytes, and in a child by up to 970.
+The stages of `route` are kept from being inlined for that reason: with the rank's rarer calls inlined, one frame had 672 bytes.
+
+## What remains
+
+**Step 4: state off `Session`, and imports that point down.** `Session` has 505 methods in 82 files, and holds `Outside`, which holds every part. So each of those files imports all the others.
+
+1. Give the parts a context of their own, with the recorder and the methods of `session.rs`, `outage.rs` and `lease.rs`. About 80 methods seem to need no recorder, and can move to `Files` at once. That alone cuts no import.
+2. `Session::remember` calls up into files, through `go_live` and `note_news`. Those have to become a hook of the context.
+3. Move `claims::Log` below `fence`, and `may_change`, `named_file` and `is_a_file` from `script` to `files`.
+4. `files` calls `children::pipes`, and `route::make` for the calls that stand for others. Both need to be passed in.
+5. `safeguards::change` calls up to `script` and `unwatched`. A role's fences should be handed to it.
+
+**Step 5: a simulator.** The changes of all roles reach the kernel in `lease::execute_before`, but for locks, mappings, elections, and a rank without a daemon. The looks do not: they call `rustix` throughout.
+Begin with `Name::of`, `Edit::of`, `Location::of`, `Pinned` and `claims::Log`, which are all that a change of a name needs, and let the model kernel take an `Op` with its paths.
+`Recorder` has no implementation for tests yet. The rank's writes still take their three steps in `files/write.rs` and `files/append.rs`, once for a run.
+
+The calls on clocks, signals, ids and pipes have only a kind in the table. Their modules still read their arguments by number.
