@@ -52,7 +52,7 @@ pub fn this_thread() -> u64 {
 
 fn start(thread_level: i32) -> Result<()> {
     ensure!(phase() == Phase::Unstarted, ERR_OTHER, "MPI was initialized before, and can be only once.");
-    let (rank, size, may_have_scripts) = regrow_rank::init();
+    let (rank, size) = regrow_rank::init();
     crate::abi::layers::check_late_loads();
     warn_of_other_mpi();
     // As under MPICH, so that no line is lost if another rank ends the job.
@@ -64,10 +64,6 @@ fn start(thread_level: i32) -> Result<()> {
     MAIN_THREAD.store(this_thread(), Relaxed);
     PHASE.store(Phase::Running as u8, Release);
     regrow_rank::send_unless_finalized(for_finalize(collective::parting_addresses)?);
-    if may_have_scripts {
-        // No rank may change a file while the script of another could still run again, and read it.
-        collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
-    }
     Ok(())
 }
 

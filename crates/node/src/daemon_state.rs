@@ -344,6 +344,7 @@ impl RankProcesses for DaemonIo<'_> {
             has_been_here: state.writes_made.contains_key(&incarnation_id.rank),
             writes_made: state.writes_made.remove(&incarnation_id.rank).unwrap_or_default(),
             pause: state.roster.archives.pause,
+            awaits_other_ranks: state.roster.awaits_ranks,
             job: &state.job,
             machine: &state.name,
             store: &state.store,

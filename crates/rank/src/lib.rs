@@ -43,12 +43,12 @@ regrow_snapshot::interpose_locks!();
 /// Joins the job, and returns this rank and the number of ranks. A program that Regrow did not start is a job of one.
 ///
 /// The third result says that ranks may have scripts, as in any protected job. Then none may return to the program until all have come this far.
-pub fn init() -> (u32, u32, bool) {
-    let may_have_scripts = regrow_shm::Board::inherited().is_some();
+pub fn init() -> (u32, u32) {
     let (rank, size) = with(Runtime::init);
     regrow_interpose::take_over_from_tee();
     with(Runtime::outlive_script);
-    (rank, size, may_have_scripts)
+    with(Runtime::await_other_ranks);
+    (rank, size)
 }
 
 /// Which of the job's programs this is, from 0.

@@ -96,6 +96,7 @@ struct Layout {
     companions: companions::Part,
     cpu_limit: u32,
     script_alarm: u64,
+    awaits_other_ranks: u32,
 }
 
 macro_rules! at {
@@ -198,6 +199,15 @@ impl<F: AsFd> Board<F> {
     /// Whether the rank must wait in `MPI_Init` for a checkpoint, so that its script will never run again.
     pub fn awaits_checkpoint(&self) -> bool {
         self.has_script() && !self.has_checkpoint()
+    }
+
+    /// Whether it must wait there until that is settled for all ranks.
+    pub fn awaits_other_ranks(&self) -> bool {
+        self.word(at!(awaits_other_ranks)) != 0
+    }
+
+    pub fn set_awaits_other_ranks(&self, awaits: bool) {
+        self.set_word(at!(awaits_other_ranks), awaits.into());
     }
 
     pub fn has_checkpoint(&self) -> bool {

@@ -69,6 +69,7 @@ impl Ledger {
             exit: None,
         };
         Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
+        self.await_ranks();
         self.partners = partners::found(width, &self.roster, &listed);
         let blocks = berths
             .iter()

@@ -5,6 +5,7 @@
 
 mod aborts;
 mod archives;
+mod arrivals;
 mod balancing;
 mod copies;
 mod crashes;
@@ -145,6 +146,8 @@ pub struct Ledger {
     shortages: BTreeMap<IncarnationId, (u64, Shortage)>,
     /// The machines that have still to do their part of an archive's phase.
     awaited: Arc<BTreeSet<MachineId>>,
+    /// The ranks that the others wait for in `MPI_Init`.
+    absent: Arc<BTreeSet<Rank>>,
     /// The ranks that an aborted job still waits for.
     owing_output: Arc<BTreeSet<Rank>>,
     events: Arc<Vec<Event>>,
@@ -181,6 +184,7 @@ impl Ledger {
             finishes: BTreeMap::new(),
             shortages: BTreeMap::new(),
             awaited: Arc::default(),
+            absent: Arc::default(),
             owing_output: Arc::default(),
             events: Arc::default(),
             unix_ms: 0,

@@ -59,6 +59,7 @@ impl Ledger {
                 holds(incarnation_id, &|_| self.owing_output.contains(&incarnation_id.rank))
             }
             Proposal::Interrupt { .. } => true,
+            Proposal::Arrived(ranks) => ranks.iter().any(|rank| self.absent.contains(rank)),
             &Proposal::UserSignals { counts } => self.roster.lacks_user_signals(counts),
             &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
             &Proposal::Pace { machine, report, .. } => self.is_pace_news(machine, report),
@@ -238,6 +239,7 @@ impl Ledger {
             ),
             Proposal::Halt { incarnation_id, ref reason } => self.halt_for(incarnation_id.rank, reason),
             Proposal::Swept { .. } => self.note_swept(),
+            Proposal::Arrived(ref ranks) => self.note_arrivals(ranks),
             Proposal::Archive(ref step) => self.take_step(step),
             Proposal::Order(ref order) => self.obey(order),
             Proposal::Movable { incarnation_id, order, set } => {

@@ -14,7 +14,7 @@ use crate::links::Links;
 use crate::log::Spiller;
 use crate::metrics::Metrics;
 use crate::notice::Notice;
-use crate::rank_process::News;
+use crate::rank_process::{News, arrival};
 use crate::ticker::Ticker;
 use crate::tokens;
 use crate::tuner::Tuner;
@@ -216,6 +216,9 @@ impl EventLoop {
             }
         }
         self.clients.mesh.flush();
+        if let Some(proposal) = arrival::follow(&mut self.state.rank_processes, &self.state.roster) {
+            self.state.member.propose(proposal);
+        }
         self.time_receipts(now);
         self.tend_logs(now);
         self.wake_ranks();

@@ -1,6 +1,7 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
 mod admission;
+pub mod arrival;
 mod companions;
 mod computers;
 mod deaths;
@@ -55,6 +56,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrival::Arrival;
+
 /// How far the program has come, which decides what its death means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -77,6 +80,7 @@ pub struct SpawnConfig<'a> {
     pub writes_made: [u64; 2],
     /// See [`Board::pause`].
     pub pause: [u64; 2],
+    pub awaits_other_ranks: bool,
     pub ranks_here: u64,
     pub has_been_here: bool,
     pub cpus: Vec<Cpu>,
@@ -150,6 +154,7 @@ pub struct RankProcess {
     pid: u32,
     ranks: u32,
     phase: Phase,
+    arrival: Arrival,
     is_exiting: bool,
     /// The process that has called `MPI_Init` is not the one that the daemon started.
     is_inner: bool,
@@ -222,6 +227,7 @@ impl RankProcess {
             board.note_checkpoint();
         }
         board.set_pause(spawn_config.pause);
+        board.set_awaits_other_ranks(spawn_config.awaits_other_ranks);
         board.set_writes_made(spawn_config.writes_made);
         let has_real_address = job.hosts.iter().any(|host| !host.address.ip().is_loopback());
         board.set_real_address(job.protection && has_real_address);
@@ -331,6 +337,7 @@ impl RankProcess {
             slow_start: slow_start::SlowStart::new(spawn_config.now),
             oom_kills,
             ranks: job.ranks,
+            arrival: if spawn_config.awaits_other_ranks { Arrival::Awaited } else { Arrival::Over },
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,
             is_inner: false,

@@ -67,6 +67,9 @@ pub struct Roster {
     pub doubts: Arc<Vec<Doubt>>,
     /// The machines from or on which no rank can be restarted without a doubt, each with the text of that.
     pub marks: Arc<BTreeMap<MachineId, String>>,
+    /// Some rank has yet to [arrive](Proposal::Arrived), so all wait in `MPI_Init`.
+    #[serde(default)]
+    pub awaits_ranks: bool,
     /// The first rank that has exited without calling `MPI_Init`, in which any other would wait for it.
     pub absentee: Option<Rank>,
     /// How often the user has sent all ranks `SIGUSR1`, and `SIGUSR2`.
@@ -243,6 +246,8 @@ pub enum Proposal {
     ForbidMoves { rank: Rank, text: String },
     /// Answers [`Roster::abort`]. What the rank or its predecessors had printed has been released, or is with a console.
     HasOutput { incarnation_id: IncarnationId },
+    /// These ranks have called `MPI_Init`, and each that has a script has a durable checkpoint.
+    Arrived(Vec<Rank>),
     /// A sender lacks bytes that the rank needs. Restart it where it is, from its stored checkpoint of this number.
     Jump { incarnation_id: IncarnationId, checkpoint: u64 },
     /// The restarted rank is [repaired](crate::durability::Heir::is_repaired).
