@@ -41,7 +41,7 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
     );
     candidates.sort_by_cached_key(|(voter, _)| {
         let newcomer = machine(voter).filter(|id| !staying_members.contains(id));
-        let near = newcomer.map_or(0, |id| ledger.places().near(id, staying_members.iter().copied()));
+        let near = newcomer.map_or(0, |id| ledger.roster().places.near(id, staying_members.iter().copied()));
         (*voter != group.id(), !voters.contains(voter), !learners.contains(voter), near)
     });
     let wanted = spread(candidates, ledger.voters().wanted);

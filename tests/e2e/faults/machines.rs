@@ -171,7 +171,7 @@ fn a_crashed_rank_recovers_while_a_machine_that_it_does_not_need_is_paused() {
 /// The second loss strikes sets that have been repaired.
 #[test]
 fn a_job_with_no_racks_named_survives_the_loss_of_one_chassis_after_another() {
-    let mut cluster = Cluster::run_orphans("-n 28 --machines 28 --wait-for-machines 5s");
+    let mut cluster = Cluster::run_orphans("-n 28 --machines 28 --wait-for-machines 1h");
     for chassis in [["m16", "m17", "m18", "m19"], ["m0", "m1", "m2", "m3"]] {
         cluster.wait_for_repair();
         cluster.lose(&chassis).wait_for_recovery();

@@ -104,6 +104,8 @@ pub enum Bug {
     CountTooFewHolders,
     /// A receipt counts as safe on k machines of one rack.
     IgnoreRacks,
+    /// A receipt counts as safe on k neighbours of a list whose racks are not named.
+    IgnoreChassis,
     /// A safe mark that a machine's ranks share counts for any incarnation of its rank.
     UsePredecessorsMark,
     /// A lane goes on after it has lost a frame of carried receipts.
@@ -191,6 +193,7 @@ impl Bug {
             | Bug::CarryNothingWithinMachine
             | Bug::CountTooFewHolders
             | Bug::IgnoreRacks
+            | Bug::IgnoreChassis
             | Bug::UsePredecessorsMark
             | Bug::TakeAfterLostFrame
             | Bug::LogWithoutCarried

@@ -92,6 +92,7 @@ caught! {
     carrying_nothing_within_a_machine_is_caught: CarryNothingWithinMachine,
     counting_too_few_holders_is_caught: CountTooFewHolders,
     counting_holders_of_one_rack_is_caught: IgnoreRacks,
+    counting_holders_of_one_chassis_is_caught: IgnoreChassis,
     using_a_predecessors_shared_mark_is_caught: UsePredecessorsMark,
     taking_a_payload_after_a_lost_frame_is_caught: TakeAfterLostFrame,
     logging_without_the_carried_receipts_is_caught: LogWithoutCarried,

@@ -172,6 +172,20 @@ fn carrying_before_the_peer_is_noted_is_caught() {
 }
 
 #[test]
+fn a_reading_outlives_any_four_neighbours_and_the_job_does_not_wait_for_them() {
+    for first in 0..4 {
+        let path = Vec::from_iter(first..first + 6);
+        let mut job = Story::new(Scenario { racks: 25, ..chain_among(20, &path, 3) });
+        job.run_for(SECOND / 2).lose_messages(|from, to, it| {
+            from != to && matches!(it, Message::Receipts { .. } | Message::Carried { .. })
+        });
+        let lost = job.run_for(SECOND / 10).lose_machines_of(first..first + 4).now();
+        assert!(job.await_incarnation(first, 1).now() < lost + 2 * SECOND);
+        job.heal().finish().assert_same_as_failure_free().assert_restarted_only(&path[..4]);
+    }
+}
+
+#[test]
 fn what_loggers_answered_on_their_lanes_is_recovered_though_no_daemon_saved_it() {
     let mut job = unsaved(Scenario { carrying: CarrySettings::roomy(Mode::Loggers), ..chain(&[0, 7], 3) });
     let logger = await_news(&mut job, 7).partners_of(0)[0];

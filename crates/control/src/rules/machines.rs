@@ -1,12 +1,11 @@
 //! Machines come and go: the start, joining, and the verdict on silence.
 
 use super::balancing::FAILURE_COMES_FIRST;
-use super::places::Places;
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use super::{Berth, Ledger, Silence, partners};
 use crate::What;
-use regrow_protocol::roster::{Machine, Placement, ReplicaSet};
+use regrow_protocol::roster::{ENOUGH_RACKS, Machine, Placement, Places, ReplicaSet};
 use regrow_protocol::{MachineId, Rank};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,7 +25,11 @@ impl Ledger {
         }
         self.lineage = self.seats.first().copied();
         let width = self.copies.widest_set(self.k);
-        self.places = Arc::new(Places::new(berths.iter().map(|it| Some(it.machine.as_ref()?.0)), width));
+        // A machine whose rack nobody has named is a rack of its own.
+        let racks = BTreeSet::from_iter(self.live().map(|(_, machine)| &machine.rack)).len();
+        let has_racks = (ENOUGH_RACKS..self.seats.len()).contains(&racks);
+        *self.places_mut() =
+            Places::new(berths.iter().map(|it| Some(it.machine.as_ref()?.0)), width, has_racks);
         let listed = std::mem::take(&mut self.seats);
         self.seats = partners::interleave(&self.roster, &listed);
         for berth in &absent {
@@ -119,8 +122,8 @@ impl Ledger {
         let predecessors = self.namesakes(machine).collect();
         self.revise();
         self.mark_lost(&predecessors, "a new daemon has taken its place", 0);
-        for (&earlier, _) in self.roster.machines.iter().filter(|(_, it)| it.name == machine.name) {
-            Arc::make_mut(&mut self.places).inherit(id, earlier);
+        for (&earlier, _) in self.roster.machines.clone().iter().filter(|(_, it)| it.name == machine.name) {
+            self.places_mut().inherit(id, earlier);
         }
         self.admit(id, machine, None, born);
         self.begin_probation(id);
@@ -256,7 +259,7 @@ impl Ledger {
             self.k,
             self.copies.widest_set(self.k),
             &self.roster,
-            &self.places,
+            &self.roster.places,
             &self.doubted(),
             &mut self.partners,
         );
@@ -291,15 +294,15 @@ impl Ledger {
             }
             Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).pop_front();
             self.machines_mut().remove(&oldest);
-            Arc::make_mut(&mut self.places).forget(oldest);
+            self.places_mut().forget(oldest);
             if self.roster.orders.drains.contains_key(&oldest) {
                 self.orders_mut().drains.remove(&oldest);
             }
         }
     }
 
-    pub(crate) fn places(&self) -> &Places {
-        &self.places
+    fn places_mut(&mut self) -> &mut Places {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.roster).places)
     }
 
     pub(crate) fn live(&self) -> impl Iterator<Item = (MachineId, &Machine)> {

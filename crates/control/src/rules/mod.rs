@@ -30,7 +30,6 @@ mod sweeps;
 use crate::{Event, JobState, What};
 use balancing::Balancing;
 use links::Links;
-use places::Places;
 use ranks::RankNotes;
 use regrow_protocol::roster::{End, Finish, Machine, Proposal, Roster, Shortage};
 use regrow_protocol::{Copies, IncarnationId, MachineId, Rank};
@@ -117,7 +116,6 @@ pub struct Ledger {
     roster: Arc<Roster>,
     /// The set that each live machine's ranks write to.
     partners: BTreeMap<MachineId, Arc<[MachineId]>>,
-    places: Arc<Places>,
     /// The live machines, by their places in the tree that spreads decisions.
     seats: Vec<MachineId>,
     voters: Voters,
@@ -166,7 +164,6 @@ impl Ledger {
             lineage: None,
             roster: Arc::default(),
             partners: BTreeMap::new(),
-            places: Arc::default(),
             seats: Vec::new(),
             voters: Voters::new(k),
             suspects: Arc::default(),

@@ -2,12 +2,11 @@
 //!
 //! At the start the machines form disjoint groups, each about as wide as a set, because few distinct sets lose least to
 //! random failures. They are dealt into those like cards, rack after rack, so each group cuts across the racks, and its
-//! members are far apart in [the job's list](super::places). After that a set changes only when it must, and keeps what
+//! members are far apart in [the job's list](Places). After that a set changes only when it must, and keeps what
 //! it can.
 
-use super::places::Places;
 use regrow_protocol::MachineId;
-use regrow_protocol::roster::{ENOUGH_RACKS, MOST_LOAD, Roster};
+use regrow_protocol::roster::{ENOUGH_RACKS, MOST_LOAD, Places, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -30,10 +30,8 @@ impl Ledger {
     /// Whether some rank might lack messages for good, if these live machines failed.
     pub(super) fn may_have_last_logs(&self, failing: &BTreeSet<MachineId>) -> bool {
         let gone = self.logs_gone(failing);
-        let racks =
-            BTreeSet::from_iter(gone.iter().map(|id| self.roster.machines.get(id).map(|it| &it.rack)));
         self.protected
             && gone.len() >= self.k.max(self.logs_gone(&BTreeSet::new()).len() + 1)
-            && !(racks.len() == 1 && self.roster.has_enough_racks(|_| true))
+            && !self.roster.may_fail_together(gone.iter().copied())
     }
 }

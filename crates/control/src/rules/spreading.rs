@@ -83,8 +83,8 @@ impl<'a> Duties<'a> {
                         None => changed[place] = taker,
                     }
                     let others = changed.iter().copied().filter(|&member| member != taker);
-                    let crowds =
-                        !set.contains(&taker) && self.ledger.places.crowds(self.ledger.k, taker, others);
+                    let crowds = !set.contains(&taker)
+                        && self.ledger.roster.places.crowds(self.ledger.k, taker, others);
                     if !crowds && self.is_as_spread(&changed, set) {
                         (most, best) = (gain, Some((place, changed)));
                     }

@@ -13,11 +13,9 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Sweeps {
     carries: bool,
-    /// The latest era that has been swept, and the rack of each machine that has been lost since.
+    /// The latest era that has been swept, and the machines that have been lost since.
     era: u64,
-    losses: Vec<String>,
-    /// The names of those machines.
-    lost: BTreeSet<String>,
+    losses: BTreeSet<MachineId>,
     /// The loggers of the sets that each machine's ranks have left since. Their answers may be all that makes some receipts safe.
     left: BTreeMap<MachineId, BTreeSet<Vec<MachineId>>>,
     /// The machines that may have been the last holders of some receipts.
@@ -52,8 +50,7 @@ impl Ledger {
     }
 
     pub(super) fn note_swept(&mut self) {
-        (self.sweeps.era, self.sweeps.losses) = (self.roster.era, Vec::new());
-        self.sweeps.lost.clear();
+        (self.sweeps.era, self.sweeps.losses) = (self.roster.era, BTreeSet::new());
         self.sweeps.left.clear();
         if !self.roster.unswept.is_empty() {
             self.revise().unswept = Arc::default();
@@ -83,8 +80,8 @@ impl Ledger {
     /// Call before these are struck off. A replay that then repeats all that others have shows that nothing was needed.
     pub(super) fn note_last_holders(&mut self, lost: &BTreeSet<MachineId>) {
         if self.may_be_last_holders(lost) {
-            let names = self.names(lost);
-            self.sweeps.last_holders.extend(self.sweeps.lost.iter().cloned().chain(names));
+            let names = self.names(&(lost | &self.sweeps.losses));
+            self.sweeps.last_holders.extend(names);
             let ranks = (0..).zip(self.roster.ranks.iter());
             let bereft = ranks.filter(|(_, it)| it.recovering || lost.contains(&it.machine));
             self.sweeps.bereft.extend(bereft.map(|(rank, _)| (rank, None)));
@@ -108,9 +105,9 @@ impl Ledger {
     }
 
     pub(super) fn note_lost_holder(&mut self, id: MachineId) {
-        let rack = self.may_hold(id).then(|| self.roster.machines[&id].rack.clone());
-        self.sweeps.lost.extend(rack.is_some().then(|| self.roster.name(id).into()));
-        self.sweeps.losses.extend(rack);
+        if self.may_hold(id) {
+            self.sweeps.losses.insert(id);
+        }
     }
 
     /// How many holders of one receipt may be gone, if these machines have failed too.
@@ -120,16 +117,10 @@ impl Ledger {
 
     /// Whether some receipt might have no holder left, if these live machines failed.
     pub(super) fn may_be_last_holders(&self, failing: &BTreeSet<MachineId>) -> bool {
-        let racks = failing
-            .iter()
-            .filter(|&&id| self.may_hold(id))
-            .map(|id| &self.roster.machines[id].rack)
-            .chain(&self.sweeps.losses);
-        let is_one_of_enough =
-            BTreeSet::from_iter(racks).len() == 1 && self.roster.has_enough_racks(|_| true);
+        let gone = failing.iter().filter(|&&id| self.may_hold(id)).chain(&self.sweeps.losses).copied();
         // With k = 1 a receipt stays with its rank.
         self.k > 1
             && self.holders_gone(failing) >= self.k.max(self.sweeps.losses.len() + 1)
-            && !is_one_of_enough
+            && !self.roster.may_fail_together(gone)
     }
 }

@@ -90,3 +90,16 @@ fn a_short_list_survives_any_chassis_after_others_have_failed_and_returned() {
         }
     }
 }
+
+#[test]
+fn only_a_chassis_is_given_up_without_a_wait_and_only_where_no_racks_are_named() {
+    let waits = |racks: u64, silent: [u64; 4]| {
+        let ledger = Ledger::new(3, true).carrying(true).storing(Copies::default());
+        Job::of(ledger, (0..40).map(|id| machine(id, id % racks))).silence(silent).lost().is_empty()
+    };
+    for racks in [1, 40] {
+        assert!((0..37).all(|first| !waits(racks, [first, first + 1, first + 2, first + 3])));
+        assert!(waits(racks, [16, 17, 18, 20]));
+    }
+    assert!(waits(20, [16, 17, 18, 19]));
+}

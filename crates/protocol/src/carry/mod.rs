@@ -2,7 +2,7 @@
 //!
 //! An observation is a reading of a clock. What a wait, a test or a probe finds is never carried. An observation's
 //! receipt rides on [lanes](crate::lane) ahead of the payloads that may depend on it, from rank to rank, until it is *safe*:
-//! saved, or held by k machines, which span two racks if the job is to survive the loss of one.
+//! saved, or held by k machines, which are not all in a rack or a chassis whose loss the job is to survive.
 //!
 //! **Whoever has a payload or a receipt also has every receipt that it depends on, unless that is safe.**
 //!
@@ -26,7 +26,7 @@ pub use entry::{Entry, Malformed};
 pub use frame::entries_of;
 
 use crate::MachineId;
-use crate::roster::Roster;
+use crate::roster::{CHASSIS, Roster};
 use serde::{Deserialize, Serialize};
 
 /// What a send that follows an observation waits for.
@@ -49,6 +49,9 @@ pub struct Holder {
     pub rack: u32,
 }
 
+/// In the name of a machine that has joined the job, and is in no chassis with any other.
+const NO_PLACE: u16 = 1 << 15;
+
 /// In bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bounds {
@@ -67,6 +70,8 @@ pub struct Settings {
     pub replicas: u32,
     /// Whether the holders of a safe receipt have to span two racks.
     pub spans_racks: bool,
+    /// Whether they have to lie beyond any one [presumed chassis](crate::roster::Places). Their names are then their places.
+    pub spans_chassis: bool,
     pub bounds: Bounds,
 }
 
@@ -89,9 +94,16 @@ impl Settings {
     /// For the ranks on the machine `me`.
     pub fn new(mode: Mode, replicas: u32, me: MachineId, roster: &Roster) -> Settings {
         let rack = roster.machines.get(&me).map_or("", |machine| &machine.rack);
+        let spans_chassis = roster.places.presumes_chassis() && replicas > 1;
+        let machine = match roster.places.of(me) {
+            _ if !spans_chassis => me.0 as u16,
+            Some(place) => place.min(u32::from(NO_PLACE) - CHASSIS) as u16,
+            None => me.0 as u16 | NO_PLACE,
+        };
         Settings {
             mode,
-            holder: Holder { machine: me.0 as u16, rack: crc32fast::hash(rack.as_bytes()) },
+            spans_chassis,
+            holder: Holder { machine, rack: crc32fast::hash(rack.as_bytes()) },
             replicas,
             spans_racks: roster.has_enough_racks(|_| true),
             bounds: Bounds::default(),

@@ -3,6 +3,8 @@
 use super::entry::Holders;
 use super::{Entry, Holder, Settings};
 use crate::IncarnationId;
+use crate::roster::CHASSIS;
+use std::cmp::Reverse;
 use std::ops::{Index, IndexMut, Range};
 
 /// A row's place in the table.
@@ -23,6 +25,7 @@ pub struct Row {
     /// The cursor that follows its latest growth.
     pub changed: u64,
     /// Up to k-2 other machines that have all from `safe` to `end`. With this one and the next, that is enough.
+    /// Where a chassis is presumed they are the farthest, and at least one.
     others: Vec<[u8; 2]>,
     /// Whether a machine in another rack has that much.
     is_spread: bool,
@@ -149,15 +152,26 @@ impl Row {
         add(sender.machine.to_le_bytes());
         let is_spread = self.is_spread || holders.is_spread || sender.rack != settings.holder.rack;
         let k = settings.replicas as usize;
-        if self.others.len() + 1 >= k && (is_spread || !settings.spans_racks) {
+        let is_enough = self.others.len() + 1 >= k && (is_spread || !settings.spans_racks);
+        if is_enough && !(settings.spans_chassis && self.is_in_one_chassis(me)) {
             self.note_safe(end);
         }
-        if end == self.end {
-            self.is_spread = is_spread;
-            self.others.truncate(k.saturating_sub(2));
-        } else {
-            self.others.truncate(known);
+        if end != self.end {
+            return self.others.truncate(known);
         }
+        self.is_spread = is_spread;
+        if settings.spans_chassis && self.safe < end {
+            self.others.sort_unstable_by_key(|&other| Reverse(place(other).abs_diff(place(me))));
+        }
+        self.others.truncate(k.saturating_sub(2).max(settings.spans_chassis.into()));
+    }
+
+    #[inline]
+    fn is_in_one_chassis(&self, me: [u8; 2]) -> bool {
+        let places = self.others.iter().copied().map(place);
+        let (first, last) =
+            places.fold((place(me), place(me)), |(first, last), it| (first.min(it), last.max(it)));
+        u32::from(last - first) < CHASSIS
     }
 
     /// What is unsafe of `range`. `None` if some of that has been dropped.
@@ -171,4 +185,9 @@ impl Row {
         let holders = Holders { machines: &self.others, is_spread: self.is_spread };
         Some((Entry { origin: self.origin, safe: self.safe, at, bytes }, holders))
     }
+}
+
+#[inline]
+fn place(machine: [u8; 2]) -> u16 {
+    u16::from_le_bytes(machine)
 }

@@ -3,6 +3,7 @@
 use super::{Context, Peer, RankSlot, Slots, World, hosted_ranks_mut};
 use crate::durability::{Durability, Hint, Message, Notice, Reach, Stream};
 use crate::message::{self, Ack};
+use crate::roster::CHASSIS;
 use crate::{Destination, MachineId, Rank, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,7 +29,8 @@ impl Batches {
         let rank = match *message {
             Message::Notice(ref notice) => {
                 // One that the roster has yet to show may be in the rack.
-                let is_in_rack = rack_of(from, cx).is_none_or(|rack| Some(rack) == rack_of(cx.config.me, cx));
+                let is_in_rack = rack_of(from, cx).is_none_or(|rack| Some(rack) == rack_of(cx.config.me, cx))
+                    || cx.roster.places.are_one_chassis([from, cx.config.me]);
                 return self.batch.handle_notice(notice, is_in_rack);
             }
             Message::Hint { hint, ref ranks } => {
@@ -98,7 +100,11 @@ impl Batches {
             let live = cx.roster.machines.iter().filter(|(_, machine)| !machine.lost).map(|(id, _)| id);
             let machines = Vec::from_iter(live.chain(losses.filter(|&&id| cx.roster.is_lost(id))));
             let in_rack = machines.iter().filter(|&&&id| rack_of(id, cx) == own).count() as u32;
-            if cx.roster.has_enough_racks(|_| true) { in_rack } else { 0 }
+            // A machine that has come back has the place of the one that was lost.
+            let is_near = |&&&id: &&&MachineId| cx.roster.places.are_one_chassis([id, cx.config.me]);
+            let lost = machines.iter().filter(is_near).filter(|&&&id| cx.roster.is_lost(id)).count() as u32;
+            let in_chassis = if cx.roster.places.presumes_chassis() { CHASSIS + lost } else { 0 };
+            in_chassis.max(if cx.roster.has_enough_racks(|_| true) { in_rack } else { 0 })
         };
         let known = self.rack_size.filter(|&(layout, _)| layout == cx.roster.layout);
         self.rack_size.insert(known.unwrap_or_else(|| (cx.roster.layout, count()))).1

@@ -7,11 +7,13 @@ mod archives;
 mod balance;
 mod orders;
 mod placements;
+mod places;
 
 pub use archives::{Archived, Archives, Attempt, Phase, Step};
 pub use balance::{Balance, Occupancy, Pace, Size};
 pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
+pub use places::{CHASSIS, Places};
 
 use crate::durability::Repairs;
 use crate::{Incarnation, IncarnationId, MachineId, Rank, Share};
@@ -35,6 +37,8 @@ pub struct Roster {
     pub machines: Arc<BTreeMap<MachineId, Machine>>,
     /// Those of them that are lost, in the order in which they went. Several may have had one name.
     pub departed: Arc<VecDeque<MachineId>>,
+    #[serde(default)]
+    pub places: Arc<Places>,
     /// Empty until the job has started.
     pub ranks: Placements,
     /// The machines that host ranks, by their places in the tree of sweeps. It changes only with `layout`.
@@ -362,6 +366,13 @@ impl Roster {
         let mut live = self.machines.iter().filter(|&(&id, machine)| !machine.lost && count(id));
         let mut racks = BTreeSet::new();
         live.any(|(_, machine)| racks.insert(&machine.rack) && racks.len() >= ENOUGH_RACKS)
+    }
+
+    /// Whether these machines are one rack or one chassis, whose loss the job is to survive however many they are.
+    pub fn may_fail_together(&self, machines: impl Iterator<Item = MachineId> + Clone) -> bool {
+        let racks = BTreeSet::from_iter(machines.clone().map(|id| self.machines.get(&id).map(|it| &it.rack)));
+        racks.len() == 1 && !racks.contains(&None) && self.has_enough_racks(|_| true)
+            || self.places.are_one_chassis(machines)
     }
 
     /// Those of a set's `members` that are [overloaded](MOST_LOAD).

@@ -1,6 +1,7 @@
 //! Which machines really have the receipts that each incarnation made, and so which of those are safe.
 //!
-//! A receipt is *safe* once k loggers have acknowledged it, or k machines hold it, in two racks if the job has three.
+//! A receipt is *safe* once k loggers have acknowledged it, or k machines hold it, in two racks if the job has three,
+//! and not within four places of its list if it presumes those to be a chassis.
 //! Nothing here reads a safe mark or a list of holders. Positions count the bytes of the receipts that the rank itself made.
 
 use super::{Common, Fact, Verdict, ensure, offset};
@@ -18,6 +19,8 @@ pub struct Copies {
     /// Each rank's log from the start of the job, as far as any checkpoint that has left it.
     checkpointed: BTreeMap<Rank, Vec<u8>>,
     racks: BTreeMap<MachineId, String>,
+    /// Empty unless the job promises to survive the loss of four neighbours.
+    places: BTreeMap<MachineId, u32>,
     /// The rosters that it has seen. Each real member shows it every one.
     versions: BTreeSet<u64>,
     had_few_racks: bool,
@@ -48,6 +51,9 @@ impl Copies {
             Fact::Decided(roster) if self.versions.insert(roster.version) => {
                 for (&id, machine) in roster.machines.iter() {
                     self.racks.entry(id).or_insert_with(|| machine.rack.clone());
+                    self.places.extend(
+                        roster.places.of(id).filter(|_| roster.places.presumes_chassis()).map(|it| (id, it)),
+                    );
                 }
                 let living = roster.machines.values().filter(|machine| !machine.lost);
                 let racks = BTreeSet::from_iter(living.map(|machine| &machine.rack)).len();
@@ -195,7 +201,10 @@ impl Copies {
             life.held.retain(|_, held| held.last().is_some_and(|stretch| stretch.end > life.safe));
             let holders = Vec::from_iter(life.holders(life.safe + 1));
             let racks = BTreeSet::from_iter(holders.iter().map(|holder| self.racks.get(holder)));
-            if holders.len() < k || racks.len() < k.min(2) && !self.had_few_racks {
+            let places: Option<BTreeSet<_>> = holders.iter().map(|holder| self.places.get(holder)).collect();
+            let is_one_chassis =
+                places.is_some_and(|it| it.first().zip(it.last()).is_some_and(|(a, b)| *b - *a < 4));
+            if holders.len() < k || k > 1 && is_one_chassis || racks.len() < k.min(2) && !self.had_few_racks {
                 return;
             }
             life.safe = holders.iter().map(|&holder| life.reach_of(holder)).min().expect("there are k");

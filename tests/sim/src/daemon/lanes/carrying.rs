@@ -99,6 +99,7 @@ impl Carrying {
             Settings { bounds, ..Settings::new(mode, scenario.replicas as u32, here.id, &here.roster) };
         settings.replicas -= u32::from(bug == Some(Bug::CountTooFewHolders) && settings.replicas > 2);
         settings.spans_racks &= bug != Some(Bug::IgnoreRacks);
+        settings.spans_chassis &= bug != Some(Bug::IgnoreChassis);
         let carrier = Carrier::new(own, scenario.workload.ranks(), settings);
         let always_shares = scenario.workload.ranks() < 32 && scenario.workload.ranks().is_multiple_of(2);
         let ring = Ring { capacity: ring, ..Ring::default() };
