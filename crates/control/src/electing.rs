@@ -15,6 +15,19 @@ pub(crate) fn spread<T>(mut candidates: Vec<(T, &str)>, wanted: usize) -> Vec<T>
     chosen.into_iter().map(|(candidate, _)| candidate).collect()
 }
 
+/// Those that are not gray, if they are as many and as well spread.
+fn choose(candidates: Vec<(VoterId, &str)>, ledger: &Ledger) -> Vec<VoterId> {
+    let machine = |voter| ledger.voters().machine(voter).expect("a candidate is enrolled");
+    let is_well = |&(voter, _): &(VoterId, &str)| !ledger.roster().gray.contains_key(&machine(voter));
+    let well = spread(candidates.iter().copied().filter(is_well).collect(), ledger.voters().wanted);
+    let any = spread(candidates, ledger.voters().wanted);
+    let most_in_a_rack = |voters: &[VoterId]| {
+        let rack = |voter: &VoterId| &ledger.roster().machines[&machine(*voter)].rack;
+        voters.iter().map(|one| voters.iter().filter(|other| rack(other) == rack(one)).count()).max()
+    };
+    if well.len() == any.len() && most_in_a_rack(&well) <= most_in_a_rack(&any) { well } else { any }
+}
+
 /// The leader's next change to the group. No step lowers the number of failures that it survives.
 pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> {
     let (voters, learners) = (group.voters(), group.learners());
@@ -44,7 +57,7 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
         let near = newcomer.map_or(0, |id| ledger.roster().places.near(id, staying_members.iter().copied()));
         (*voter != group.id(), !voters.contains(voter), !learners.contains(voter), near)
     });
-    let wanted = spread(candidates, ledger.voters().wanted);
+    let wanted = choose(candidates, ledger);
 
     if let Some(&needless) = learners.iter().find(|learner| !wanted.contains(learner)) {
         Some(Change::Remove(needless))
@@ -61,7 +74,7 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
     {
         Some(Change::Remove(extra))
     } else {
-        // The leader is the one that is leaving, and none removes itself.
+        // The leader is the one that is leaving or gray, and none removes itself.
         let is_sound =
             |voter| ledger.voters().machine(voter).is_some_and(|id| !ledger.suspects().contains(&id));
         wanted.into_iter().find(|&voter| is_sound(voter) && group.is_level(voter)).map(Change::HandOver)

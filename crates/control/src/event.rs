@@ -155,6 +155,13 @@ pub enum What {
     StoreHasRoom {
         machine: String,
     },
+    MachineGray {
+        machine: String,
+        ailment: regrow_protocol::roster::Ailment,
+    },
+    MachineWell {
+        machine: String,
+    },
     /// These ranks get ready to leave machines that are crowded or slow. Each then has a `RankMoved`, or stays.
     MoveBegun {
         ranks: Vec<Rank>,
@@ -252,6 +259,13 @@ impl fmt::Display for What {
                     f,
                     "warning: the store of {machine} is full or nearly so ({reason}). {outlook}. Make room there"
                 )
+            }
+            What::MachineGray { machine, ailment } => write!(
+                f,
+                "{machine} {ailment}. It keeps its ranks, and others take over its checkpoints, receipts and vote where they can"
+            ),
+            What::MachineWell { machine } => {
+                write!(f, "{machine} is well again, and serves others as before")
             }
             What::StoreHasRoom { machine } => write!(f, "the store of {machine} has room again"),
             What::RedundancyRestored { can_lose: 0 } => {

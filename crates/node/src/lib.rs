@@ -41,6 +41,7 @@ pub mod fuzz;
 mod gauges;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod handover;
+mod health;
 #[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
 mod held_time;

@@ -234,6 +234,7 @@ pub fn start(
         tuner: Tuner::new(clock.now()),
         news: Default::default(),
         store_report: Default::default(),
+        health: Default::default(),
         last_work: clock.now(),
         last_cleared: clock.now(),
     };

@@ -157,6 +157,11 @@ pub enum Message {
     /// Tries a link, or keeps it in use. It is answered at once, and neither takes a detour.
     Ping,
     Pong,
+    /// From one daemon to another, to find machines that are [gray](crate::roster::Gray). A `Machine` takes no notice.
+    Probe(Probe),
+    Probed {
+        sent: Time,
+    },
 
     /// Asks a partner to say when its replay has been compared. Until then `by` withholds all that is new.
     AskCompared {
@@ -178,6 +183,15 @@ pub enum Comparison {
     Done { partners: Option<Vec<IncarnationId>> },
     /// Its replay stands still for a full log.
     Stuck,
+}
+
+/// With what the sender has lately seen of the machine that it goes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    pub sent: Time,
+    /// It has answered far later than the sender's other replicas.
+    pub lags: bool,
+    pub is_late_vault: bool,
 }
 
 /// From a sender: the state of its stream. Always answered with a [`Ack`].

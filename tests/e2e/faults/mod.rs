@@ -5,6 +5,7 @@
 mod carrying;
 mod copies;
 mod disks;
+mod gray;
 mod halting;
 mod hangs;
 mod lanes;

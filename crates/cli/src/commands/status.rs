@@ -23,6 +23,7 @@ struct Status<'a> {
     doubts: &'a [Doubt],
     /// The machines whose stores are full or nearly so.
     full_stores: Vec<&'a str>,
+    gray_machines: std::collections::BTreeMap<&'a str, regrow_protocol::roster::Ailment>,
     #[serde(flatten)]
     balance: Imbalance<'a>,
     /// The newest, which `regrow resume` would go on from.
@@ -114,6 +115,13 @@ pub fn status(question: &Question) -> Result<i32> {
         end: survey.end.as_ref(),
         doubts: &survey.view.roster.doubts,
         full_stores: survey.view.roster.full_stores.iter().map(|&id| survey.view.roster.name(id)).collect(),
+        gray_machines: survey
+            .view
+            .roster
+            .gray
+            .iter()
+            .map(|(&id, it)| (survey.view.roster.name(id), it.ailment))
+            .collect(),
         balance: if survey.end.is_none() { Imbalance::of(&survey.view.roster) } else { Imbalance::default() },
         archive: job.newest_archive(),
         archiving: archives.attempt.filter(|_| survey.end.is_none()).map(|attempt| attempt.number),
@@ -262,6 +270,7 @@ impl Status<'_> {
         let doubts = doubts.filter(|_| self.end.is_none_or(|end| end.code != 1));
         let stores =
             self.full_stores.iter().map(|name| format!("\nthe store of {name} is full or nearly so"));
+        let gray = self.gray_machines.iter().map(|(name, ailment)| format!("\n{name} {ailment}"));
         let stops = stops(&self.ranks).into_iter().map(|line| format!("\n{line}"));
         let slow = lateness::summary(&self.delays).into_iter().map(|line| format!("\n{line}"));
         let costs = || self.machines.iter().filter(|it| it.state != "lost").map(|machine| &machine.costs);
@@ -275,6 +284,7 @@ impl Status<'_> {
                 .into_iter()
                 .chain(doubts)
                 .chain(stores)
+                .chain(gray)
                 .chain(self.balance.lines().into_iter().map(|line| format!("\n{line}")))
                 .chain(archive)
                 .chain(archiving)

@@ -230,7 +230,8 @@ impl Control {
         let change = review.then(|| electing::next_change(&self.history.ledger, group)).flatten();
         if review {
             // No decision tells the leader when a successor has become able to take over.
-            let is_leaving = self.history.ledger.roster().is_leaving(self.config.id);
+            let roster = self.history.ledger.roster();
+            let is_leaving = roster.is_leaving(self.config.id) || roster.gray.contains_key(&self.config.id);
             self.agenda.is_electing = change.is_some() || !group.learners().is_empty() || is_leaving;
         }
         // Another entry would leave the successor behind, and cost it the election.

@@ -77,7 +77,7 @@ impl Ledger {
     /// The machines that get ranks and replicas only if no other can.
     pub(super) fn doubted(&self) -> BTreeSet<MachineId> {
         let shunned = self.live().filter(|(_, it)| self.links.shunned.get(&it.name) > Some(&self.unix_ms));
-        let slow = self.roster.balance.slow.keys().copied();
+        let slow = self.roster.balance.slow.keys().chain(self.roster.gray.keys()).copied();
         shunned.map(|(id, _)| id).chain(self.failing()).chain(self.draining()).chain(slow).collect()
     }
 

@@ -211,6 +211,7 @@ impl Ledger {
         self.births.remove(&id);
         self.signalled.remove(&id);
         self.forget_store(id);
+        self.forget_gray(id);
         self.forget_pace(id);
         self.balancing.mounts.remove(&id);
         self.stir();

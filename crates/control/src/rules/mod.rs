@@ -10,6 +10,7 @@ mod balancing;
 mod copies;
 mod crashes;
 mod draining;
+mod gray;
 mod links;
 mod machines;
 mod orders;
@@ -131,8 +132,9 @@ pub struct Ledger {
     signalled: BTreeSet<MachineId>,
     /// The first rank that was restarted from or on each machine.
     restarts: BTreeMap<MachineId, Rank>,
-    /// The number of each live machine's latest report on its store.
+    /// The number of each live machine's latest report on its store, and on whether it is gray.
     store_reports: BTreeMap<MachineId, u64>,
+    gray_reports: BTreeMap<MachineId, u64>,
     links: Links,
     balancing: Balancing,
     /// The last machine that a rank has left for its file server's errors, and when.
@@ -174,6 +176,7 @@ impl Ledger {
             signalled: BTreeSet::new(),
             restarts: BTreeMap::new(),
             store_reports: BTreeMap::new(),
+            gray_reports: BTreeMap::new(),
             links: Links::default(),
             balancing: Balancing::default(),
             bad_mount: None,

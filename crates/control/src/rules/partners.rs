@@ -93,6 +93,8 @@ struct Candidate {
     rack: usize,
     doubted: bool,
     has_room: bool,
+    /// It has been gray for long.
+    is_gray: bool,
     /// How many sets name it.
     load: usize,
 }
@@ -114,7 +116,8 @@ impl<'a> Pool<'a> {
             sizes.resize(numbers.len(), 0);
             sizes[rack] += 1;
             let has_room = !roster.full_stores.contains(&id);
-            machines.push(Candidate { id, rack, doubted: doubted.contains(&id), has_room, load: 0 });
+            let is_gray = roster.gray.get(&id).is_some_and(|gray| gray.is_lasting);
+            machines.push(Candidate { id, rack, doubted: doubted.contains(&id), has_room, is_gray, load: 0 });
         }
         // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
         let rack_limit = if sizes.len() >= ENOUGH_RACKS && k > 1 { k - 1 } else { usize::MAX };
@@ -153,7 +156,10 @@ impl<'a> Pool<'a> {
         let is_first_of_rack = |&i: &usize| self.rack_mates(&set[..i], set[i]) == 0;
         set.len() == self.width
             && set.iter().skip(1).all(|&member| self.machines[member].load <= self.most_load())
-            && set.iter().skip(1).all(|&member| self.machines[member].has_room)
+            && set
+                .iter()
+                .skip(1)
+                .all(|&member| self.machines[member].has_room && !self.machines[member].is_gray)
             && set.iter().all(|&member| self.rack_mates(set, member) <= self.rack_limit)
             && !self.is_crowded(set)
             && (0..self.k.min(set.len())).filter(is_first_of_rack).count() == self.k.min(self.racks)
@@ -190,9 +196,15 @@ impl<'a> Pool<'a> {
         // Without k stores that have room no checkpoint becomes durable, which is worse than any load.
         let needs_room = set.iter().filter(|&&member| self.machines[member].has_room).count() < self.k;
         let cost = |machine: usize, old_place: usize, mates: usize, crowds: bool| {
-            let Candidate { doubted, has_room, load, .. } = self.machines[machine];
-            let flaws =
-                [needs_room && !has_room, load >= most_load, !has_room, wants_new_rack && mates > 0, crowds];
+            let Candidate { doubted, has_room, is_gray, load, .. } = self.machines[machine];
+            let flaws = [
+                needs_room && !has_room,
+                load >= most_load,
+                !has_room,
+                wants_new_rack && mates > 0,
+                crowds,
+                is_gray,
+            ];
             let flaws = flaws.into_iter().fold(0, |earlier, flaw| 2 * earlier + u32::from(flaw));
             (flaws, old_place, doubted, load, mates)
         };

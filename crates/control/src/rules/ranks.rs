@@ -62,6 +62,7 @@ impl Ledger {
             Proposal::Arrived(ranks) => ranks.iter().any(|rank| self.absent.contains(rank)),
             &Proposal::UserSignals { counts } => self.roster.lacks_user_signals(counts),
             &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
+            &Proposal::Gray { machine, report, .. } => self.is_gray_news(machine, report),
             &Proposal::Pace { machine, report, .. } => self.is_pace_news(machine, report),
             &Proposal::Mounts { machine, report, .. } => self.is_mount_news(machine, report),
             Proposal::Signalled { machine, .. } => {
@@ -251,6 +252,7 @@ impl Ledger {
             Proposal::Immovable { incarnation_id, ref reason, .. } => {
                 self.stay_for(incarnation_id.rank, reason)
             }
+            Proposal::Gray { machine, report, gray } => self.note_gray(machine, report, gray),
             Proposal::Pace { machine, report, pace } => self.note_pace(machine, report, pace),
             Proposal::Mounts { machine, report, ref mounts } => self.note_mounts(machine, report, mounts),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),

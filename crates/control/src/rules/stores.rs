@@ -26,7 +26,12 @@ impl Ledger {
             What::StoreHasRoom { machine }
         };
         self.record(what);
-        self.call_moves_off("a store has filled, or has room again");
+        self.review_sets("a store has filled, or has room again");
+    }
+
+    /// Call within a revision, once a machine has become more or less fit to be a replica.
+    pub(super) fn review_sets(&mut self, reason: &str) {
+        self.call_moves_off(reason);
         self.stir();
         self.repair_partners();
         self.append_sets();

@@ -5,7 +5,7 @@ use crate::for_seeds;
 use crate::random::strike;
 use rand::RngExt;
 use regrow_control::{Standing, View, What};
-use regrow_protocol::roster::{Order, Proposal, Task};
+use regrow_protocol::roster::{Ailment, Gray, Order, Proposal, Task};
 
 fn order_drain(cluster: &mut Cluster, machines: &[usize]) {
     let task = Task::Drain {
@@ -69,5 +69,24 @@ fn k_minus_one_faults_at_any_moment_of_a_drain_are_repaired() {
             cluster.boot_all(absent);
             cluster.until_whole();
         }
+    });
+}
+
+#[test]
+fn a_gray_leader_or_voter_gives_up_its_vote_and_the_job_can_lose_as_many_throughout() {
+    for_seeds(12, |seed| {
+        let mut cluster = Cluster::new(seed, 8, 1 + seed as usize % 2 * 7, 3).started();
+        let voter = if seed % 3 == 0 { cluster.leader() } else { cluster.voters()[seed as usize % 5] };
+        let gray = Some(Gray { ailment: Ailment::Lag, is_lasting: false });
+        cluster.propose(voter, Proposal::Gray { machine: cluster.id(voter), report: 1, gray });
+        cluster.until(20 * SECOND, |cluster| {
+            assert!(
+                cluster.all(|view: &View| !view.has_quorum || view.can_lose == 2),
+                "{}",
+                cluster.describe()
+            );
+            cluster.voters().len() == 5 && !cluster.voters().contains(&voter)
+        });
+        assert!(!has_failure(cluster.view()), "{}", cluster.describe());
     });
 }

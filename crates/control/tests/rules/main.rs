@@ -3,6 +3,7 @@
 mod aborts;
 mod balancing;
 mod copies;
+mod gray;
 mod losses;
 mod orders;
 mod places;

@@ -20,7 +20,7 @@ use crate::tokens;
 use crate::tuner::Tuner;
 use mio::{Events, Poll};
 use regrow_control::{JobState, View};
-use regrow_protocol::machine::{Machine, Peer, RankEvent, TICK};
+use regrow_protocol::machine::{Machine, Network, Peer, RankEvent, TICK};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Rank, Time};
 use regrow_transport::{Completion, DataNetwork, Haste};
@@ -55,6 +55,7 @@ pub struct EventLoop {
     pub metrics: Option<Metrics>,
     pub tuner: Tuner,
     pub store_report: crate::store_report::StoreReport,
+    pub health: crate::health::Health,
     pub view: View,
     pub news: News,
     pub exits: HeldExits,
@@ -106,6 +107,7 @@ impl EventLoop {
             }
         }
         self.machine.tick(now, world!(self));
+        self.tick_health(now);
         self.peers.tick(Instant::now());
         self.links.tick(now, |peer| self.peers.proves_sound(peer));
         self.clients.tick(&self.view, now);
@@ -189,7 +191,14 @@ impl EventLoop {
             Completion::Received { from, frame } => {
                 let Some((message, body)) = Message::decode(frame) else { return };
                 let world = &mut DaemonIo { state: &mut self.state, peers, clients: &mut self.clients.mesh };
-                self.machine.handle_message(Peer::Machine(from), &message, body, now, world);
+                match message {
+                    Message::Probe(probe) => {
+                        self.health.handle_probe(from, probe);
+                        world.send(Peer::Machine(from), &Message::Probed { sent: probe.sent }, &[]);
+                    }
+                    Message::Probed { sent } => self.health.handle_answer(from, sent, now),
+                    _ => self.machine.handle_message(Peer::Machine(from), &message, body, now, world),
+                }
             }
             Completion::Failed(failure) => {
                 tracing::debug!("lost a connection: {failure:?}");
@@ -308,6 +317,20 @@ impl EventLoop {
             }
         }
         has_worked
+    }
+
+    fn tick_health(&mut self, now: Time) {
+        let (me, roster) = (self.state.me, self.state.roster.clone());
+        if roster.is_lost(me) || roster.end.is_some() || self.state.job.description().k < 2 {
+            return;
+        }
+        let members = || crate::health::probed_by(me, self.state.rank_processes.keys().copied(), &roster);
+        for (to, probe) in self.health.probe(members, |id| self.machine.is_late_vault(id, now), now) {
+            world!(self).send(Peer::Machine(to), &Message::Probe(probe), &[]);
+        }
+        if let Some(report) = self.health.tick(me, &roster, (&self.state.store, &self.state.workers), now) {
+            self.state.member.propose(report);
+        }
     }
 
     fn read_gauges(&mut self, now: Time) {

@@ -12,8 +12,9 @@ impl Machine {
         let set = self.roster.placement(id.rank).and_then(|it| it.sets.last());
         let members = set.map(|set| set.loggers(self.config.replicas));
         let members = members.filter(|it| is_fit && it.contains(&self.config.me)).unwrap_or_default();
-        let is_live = |member: &MachineId| self.roster.machines.get(member).is_some_and(|it| !it.lost);
-        members.iter().copied().filter(move |member| *member != self.config.me && is_live(member))
+        let is_well =
+            |member: &MachineId| !self.roster.is_lost(*member) && !self.roster.gray.contains_key(member);
+        members.iter().copied().filter(move |member| *member != self.config.me && is_well(member))
     }
 
     /// Whether ranks here may answer this incarnation. The machine has its lanes [sealed](super::Rings::seal_logged)

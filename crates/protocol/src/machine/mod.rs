@@ -82,6 +82,13 @@ struct Context<'a, W> {
     world: &'a mut W,
 }
 
+impl<W> Context<'_, W> {
+    /// Whether this machine's ranks do without that replica where they can.
+    fn is_shunned(&self, member: MachineId) -> bool {
+        member != self.config.me && self.roster.gray.contains_key(&member)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum RankSlot {
     Recovering(Box<Recovery>),
@@ -201,6 +208,11 @@ impl Machine {
     /// Whether what the rank does now has to wait until all ranks have captured for an archive.
     pub fn awaits_cut(&self, rank: Rank) -> bool {
         self.hosted_rank(rank).is_some_and(HostedRank::awaits_cut)
+    }
+
+    /// Whether a checkpoint of some rank here has lately had to do without that machine's vault.
+    pub fn is_late_vault(&self, vault: MachineId, now: Time) -> bool {
+        self.hosted_ranks().any(|hosted_rank| hosted_rank.is_late_vault(vault, now))
     }
 
     /// The receipts that this machine keeps as a logger.

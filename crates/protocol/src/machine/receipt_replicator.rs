@@ -285,7 +285,7 @@ impl ReceiptReplicator {
             let logger = &self.loggers[index];
             let idle_for = |time| logger.last_sent.is_none_or(|sent| now >= sent + time);
             let is_awaited = prompt < cx.config.replicas;
-            prompt += usize::from(!is_late(logger));
+            prompt += usize::from(!is_late(logger) && !cx.is_shunned(logger.machine));
             let window =
                 logger.acknowledged.max(self.receipt_buffer.base()) + cx.config.limits.receipts_in_flight;
             let news = end.min(window).saturating_sub(logger.sent.max(self.receipt_buffer.base()));

@@ -57,6 +57,7 @@ impl Machine {
                 return;
             }
             Message::Ping => return cx.world.send(peer, &Message::Pong, &[]),
+            Message::Probe(_) | Message::Probed { .. } => return,
             Message::Pong => return self.holder.handle_pong(peer),
             Message::Inquire { writer, durable } => {
                 return replica(&mut self.replicas, writer.incarnation_id.rank)

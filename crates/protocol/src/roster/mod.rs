@@ -60,6 +60,8 @@ pub struct Roster {
     pub recounts: Arc<BTreeMap<MachineId, u64>>,
     /// The live machines whose stores are full or nearly so. They get a copy only if no other takes it.
     pub full_stores: Arc<BTreeSet<MachineId>>,
+    #[serde(default)]
+    pub gray: Arc<BTreeMap<MachineId, Gray>>,
     pub archives: Archives,
     pub orders: Arc<Orders>,
     #[serde(default)]
@@ -132,6 +134,36 @@ impl ReplicaSet {
     /// Whether the members that `answer` include one of any `k` that acknowledged something.
     pub fn is_readable(&self, k: usize, answer: impl Fn(MachineId) -> bool) -> bool {
         self.members.iter().filter(|&&member| !answer(member)).count() < k
+    }
+}
+
+/// A machine that is alive, and far worse than others at serving as a replica or a voter. It keeps its ranks.
+///
+/// It gets no new checkpoint, no receipt waits for it, and it gives up its vote, wherever others can do that work. None of that
+/// copies anything, since a machine is often slow for only a minute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Gray {
+    pub ailment: Ailment,
+    /// It has been so for minutes, and leaves the replica sets too.
+    pub is_lasting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ailment {
+    /// Its processors or its link are slow, or it loses packets.
+    Lag,
+    Store,
+}
+
+impl std::fmt::Display for Ailment {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Ailment::Lag => {
+                "answers far later than other machines, as when it is overloaded or loses packets"
+            }
+            Ailment::Store => "has a store that is far slower than other machines'",
+        })
     }
 }
 
@@ -227,6 +259,8 @@ pub enum Proposal {
     Signalled { machine: MachineId, signal: i32 },
     /// Why this machine's store is full, or `None` if it has room again. The greatest `report` counts.
     Store { machine: MachineId, report: u64, trouble: Option<String> },
+    /// Likewise, whether it is gray.
+    Gray { machine: MachineId, report: u64, gray: Option<Gray> },
     /// Both machines are alive, and no data connection between them works. `ends` is in order.
     BadLink { ends: [MachineId; 2], urgency: Urgency },
     /// A step towards an archive.

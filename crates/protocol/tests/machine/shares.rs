@@ -5,6 +5,7 @@ use crate::lone::*;
 use regrow_protocol::machine::{Config, Limits, RankEvent, VaultEvent};
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::Capture;
+use regrow_protocol::roster::{Ailment, Gray};
 use regrow_protocol::{Copies, CopyId, MachineId, Share};
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +64,16 @@ fn a_store_that_is_full_gets_no_share() {
     let mut lone = placed_on(Copies::Coded, &ALL);
     lone.decide(|roster| roster.full_stores = Arc::new([C].into()));
     assert_eq!(deposits(&mut lone, large()), shares_on(&[ME, B, D, E]));
+}
+
+#[test]
+fn a_gray_machine_gets_no_share_of_others_unless_they_would_need_whole_copies() {
+    let gray = Gray { ailment: Ailment::Store, is_lasting: false };
+    for (ill, vaults) in [(&[C][..], &[ME, B, D, E][..]), (&[C, D], &ALL), (&[ME], &ALL)] {
+        let mut lone = placed_on(Copies::Coded, &ALL);
+        lone.decide(|roster| roster.gray = Arc::new(ill.iter().map(|&id| (id, gray)).collect()));
+        assert_eq!(deposits(&mut lone, large()), shares_on(vaults));
+    }
 }
 
 #[test]

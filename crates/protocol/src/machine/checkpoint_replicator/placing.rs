@@ -41,9 +41,13 @@ impl CheckpointReplicator {
             !cx.roster.full_stores.contains(member)
                 && !overloaded.contains(member)
                 && !self.is_silent(member, cx.now)
-                && self.disgraced.get(member).is_none_or(|&until| cx.now >= until)
+                && !self.is_disgraced(*member, cx.now)
         };
         let mut vaults = Vec::from_iter(self.members.iter().copied().filter(is_well));
+        // Whole copies would cost more than a gray vault does.
+        if vaults.iter().filter(|&&vault| !cx.is_shunned(vault)).count() > k {
+            vaults.retain(|&vault| !cx.is_shunned(vault));
+        }
         // Beyond 2k-1, one more share saves less than a member that can stand in.
         vaults.truncate(vaults.len().saturating_sub(1).max(2 * k - 1).min(most));
         if vaults.len() <= k {
@@ -192,6 +196,10 @@ impl CheckpointReplicator {
             && !self.is_passed_over(&to.machine, now)
     }
 
+    pub fn is_disgraced(&self, member: MachineId, now: Time) -> bool {
+        self.disgraced.get(&member).is_some_and(|&until| now < until)
+    }
+
     fn is_passed_over(&self, member: &MachineId, now: Time) -> bool {
         self.is_urgent && self.is_silent(member, now)
     }
@@ -202,6 +210,7 @@ impl CheckpointReplicator {
             self.is_passed_over(&member, cx.now),
             stored.last_asked(member),
             cx.roster.full_stores.contains(&member),
+            cx.is_shunned(member),
             self.disgraced.get(&member).copied(),
         )
     }

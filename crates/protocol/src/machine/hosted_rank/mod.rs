@@ -264,6 +264,10 @@ impl HostedRank {
         self.log.has_bytes_under_way()
     }
 
+    pub fn is_late_vault(&self, vault: crate::MachineId, now: Time) -> bool {
+        self.checkpoint_replicator.is_disgraced(vault, now)
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.log.is_stalled()
     }

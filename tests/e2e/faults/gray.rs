@@ -1,0 +1,26 @@
+//! Machines that are alive, and serve others badly.
+
+use regrow_tests::Cluster;
+
+fn wait_for_event(cluster: &mut Cluster, words: &str) {
+    cluster.wait(words, |job| job.regrow("events job").contains(words).then_some(()));
+}
+
+#[test]
+fn a_spare_that_loses_packets_is_named_and_serves_again_when_it_is_well() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1 --failure-timeout 1m");
+    cluster.drop_between(&["m5"], &["m0", "m1", "m2", "m3", "m4"], "numgen random mod 100 < 25");
+    wait_for_event(&mut cluster, "m5 answers far later than other machines");
+    wait_for_event(cluster.heal("m5"), "m5 is well again");
+    assert!(cluster.status().ranks.iter().all(|rank| rank.incarnation == 0));
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_machine_with_a_slow_store_is_named_and_serves_again_when_that_is_mended() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5");
+    wait_for_event(cluster.slow_disk("m1"), "m1 has a store that is far slower");
+    wait_for_event(cluster.mend_disk("m1"), "m1 is well again");
+    assert!(cluster.status().ranks.iter().all(|rank| rank.incarnation == 0));
+    cluster.end_orphans();
+}
