@@ -386,14 +386,11 @@ impl Log {
         if free < self.pages / 8 && received > budget / 2 {
             self.budget.note_outgrown();
         }
-        // A whole budget that only awaits checkpoints means that those are the bottleneck. Spilling
-        // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
+        // It spills even what only awaits checkpoints, since those may be late for a machine that the rank never talks to.
         let reserve = (self.pages / 16).clamp(1, SPILLING);
         self.has_plenty = free >= reserve.max(self.pages / 8);
-        // A log whose budget has fallen spills all the same, since its machine needs the memory.
-        let is_worth_spilling = budget > self.budget.bytes || received < budget || self.is_replaying;
         let excess = self.pages.saturating_sub((self.budget.bytes / u64::from(self.page_size)) as usize);
-        let shortage = if is_worth_spilling { reserve.max(excess).saturating_sub(free) } else { 0 };
+        let shortage = reserve.max(excess).saturating_sub(free);
         self.spill_as_needed(shortage.min(SPILLING), spiller, now);
         self.starved_since = self.ready.is_empty().then(|| self.starved_since.unwrap_or(now));
         if self.starved_since.is_some_and(|since| !self.is_spilling() || now >= since + SPILL_PATIENCE) {
