@@ -1,6 +1,6 @@
 # Gathers and sweeps
 
-**Decision:** a daemon counts no holders, and reads only the unsafe end of each rank's ring. A recovering machine pulls what it lacks through the tree of rounds.
+**Decision:** a daemon counts no holders, and reads only the unsafe end of each rank's ring. A recovering machine pulls what it lacks through a tree, or since then [directly](whom-a-recovery-asks.md).
 Sweeps along the same tree free the holders and end repairs, and run only while something is held.
 
 ## The problem

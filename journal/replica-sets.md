@@ -73,4 +73,19 @@ A machine that returns under its name has its old place, and one with a new name
 Places choose only among candidates for a vote, and never oust a voter: nearness is not transitive, so a greedy choice might then never settle.
 
 **What is left.** Under 18 machines a set has over half of them, and a chassis halts the job. Narrower sets would mend that, for a quarter more bytes in the stores.
-A carried receipt still counts as safe on three machines of one unnamed chassis. So a job that loses one waits `--wait-for-machines` before it replaces them, and halts if a replay then lacks a clock reading that its messages depended on.
+
+### Presuming a chassis
+
+Spread sets were not enough. A carried receipt counted as safe on three machines of one chassis, and a checkpoint could lean on a chain within one. So the job waited `--wait-for-machines` for a lost chassis, and might then halt.
+
+| Option | Outcome |
+|---|---|
+| Presume that places 0 to 3 are a rack, and 4 to 7, and so on | not built. One head node at the top of the list shifts every chassis |
+| Two such grids, two places apart | not built. Places 1 to 4 are in neither |
+| **Any four neighbours** | chosen. Nearness is then not transitive, so no rack's name can stand for it |
+
+A holder's short name is now its place, and a receipt is safe once its holders span five places. An entry still names only k-2 holders, so it keeps the farthest. The frame is no longer.
+For a leaning checkpoint, a hop to a near machine counts as one within the rack, and the rack has four machines and any that were lost from those places. That covers more paths than need be, and never fewer.
+Nothing is presumed if the list is under 18 machines or too short to spread the sets, or if at the start three racks are named and one has two machines.
+
+The simulator's checker demands the five places by itself, and catches `ignore-chassis`. At first it also demanded them of k loggers, where sets were too crowded for that. The job waits for such a chassis. The rule for leaning checkpoints is argued from the model of racks, and was not searched with overlapping ones.

@@ -9,6 +9,7 @@ the umask and redirections would each need a check of their own. Or the script c
 **Choice.** A rank that has a script waits in `MPI_Init` for a durable checkpoint. A barrier follows, because otherwise one rank
 could change a file while another's script can still run again. All ranks must agree on the barrier, so every protected job
 has it. (It first depended on whether the command was linked with MPI, which missed a child that such a program starts early.)
+It was later [replaced by a count in consensus](whom-a-recovery-asks.md#the-barrier-of-mpi_init).
 A program that starts no child before `MPI_Init` pays only for that. The cost for a wrapper is one
 checkpoint of each rank while its image is small; it has not been measured at scale.
 

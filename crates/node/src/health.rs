@@ -9,7 +9,7 @@ use regrow_protocol::message::Probe;
 use regrow_protocol::roster::{Ailment, Gray, Proposal, Roster};
 use regrow_protocol::{MachineId, Rank, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -48,6 +48,7 @@ struct Member {
     unanswered: VecDeque<Time>,
     lag: Duration,
     probes: u32,
+    usual: Duration,
     lags: bool,
 }
 
@@ -125,11 +126,9 @@ impl Health {
     }
 
     fn compare_members(&mut self) {
-        let mean =
-            |member: &mut Member| std::mem::take(&mut member.lag) / std::mem::take(&mut member.probes).max(1);
-        let means = Vec::from_iter(self.members.values_mut().map(mean));
+        let (means, usual): (Vec<_>, Vec<_>) = self.members.values_mut().map(Member::end_window).unzip();
         for (at, member) in self.members.values_mut().enumerate() {
-            let mut others = [&means[..at], &means[at + 1..]].concat();
+            let mut others = [&usual[..at], &usual[at + 1..]].concat();
             others.sort_unstable();
             member.lags =
                 others.get(others.len() / 2).is_some_and(|&usual| means[at] >= MARGIN + TIMES * usual);
@@ -138,6 +137,13 @@ impl Health {
 }
 
 impl Member {
+    /// Gives its mean lag, and that or the mean of the last few windows. Where all stall at times, most have calm windows.
+    fn end_window(&mut self) -> (Duration, Duration) {
+        let mean = std::mem::take(&mut self.lag) / std::mem::take(&mut self.probes).max(1);
+        self.usual = (3 * self.usual + mean) / 4;
+        (mean, mean.max(self.usual))
+    }
+
     /// Counts the probes that were sent by then. An answer stands for those before it too.
     fn settle(&mut self, through: Time, now: Time) {
         while let Some(sent) = self.unanswered.pop_front_if(|sent| *sent <= through) {
@@ -183,9 +189,9 @@ pub fn probed_by(me: MachineId, ranks: impl Iterator<Item = Rank>, roster: &Rost
 
 #[expect(clippy::disallowed_methods, reason = "it has a `Blocking`")]
 fn is_slow(store: &Path, _: &Blocking) -> std::io::Result<bool> {
-    let (began, mut file) = (Instant::now(), tempfile::tempfile_in(store)?);
-    file.write_all(&vec![1; TRIAL.1])?;
-    file.sync_data()?;
+    let (began, file) = (Instant::now(), tempfile::tempfile_in(store)?);
+    file.write_all_at(&vec![1; TRIAL.1], 0)?;
+    file.sync_all()?;
     Ok(began.elapsed() >= TRIAL.0)
 }
 

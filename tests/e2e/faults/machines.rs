@@ -168,6 +168,39 @@ fn a_crashed_rank_recovers_while_a_machine_that_it_does_not_need_is_paused() {
     cluster.end_orphans();
 }
 
+/// Rank 0 crashes before its first checkpoint, while the machine of another pair is paused.
+fn crash_beside_a_paused_pair(mode: &str) -> Cluster {
+    let options = "-n 6 --machines 6 --failure-timeout 2m --checkpoint-every 1h";
+    let mut cluster = Cluster::run(options, &Program::new("pairs.c", mode));
+    cluster.wait_for_leader().wait_to_see("steps", |status| status.ranks.iter().filter(|it| it.deliveries > 10).count() == 6);
+    let stranger = if cluster.leader() == "m3" { "m2" } else { "m3" };
+    cluster.pause(&[stranger]).kill_rank(0);
+    let before =
+        cluster.wait_to_see("the restart", |status| status.ranks[0].incarnation > 0).ranks[1].deliveries;
+    if mode == "greet" {
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        assert!(cluster.status().ranks[1].deliveries > before + 100, "its peer stands still");
+    }
+    let status =
+        cluster.wait_to_see("its peer to get on", |status| status.ranks[1].deliveries > before + 100);
+    assert_ne!(status.machine(stranger).unwrap().state, "lost");
+    cluster.resume(stranger);
+    cluster
+}
+
+#[test]
+fn a_recovery_from_the_start_needs_no_rank_that_the_program_has_not_talked_to() {
+    let mut cluster = crash_beside_a_paused_pair("plain");
+    cluster.tell("stop");
+    cluster.finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "its peer stands still")]
+fn known_issue_a_recovery_does_not_wait_for_a_paused_machine_that_the_rank_sent_to_only_long_ago() {
+    crash_beside_a_paused_pair("greet");
+}
+
 /// The second loss strikes sets that have been repaired.
 #[test]
 fn a_job_with_no_racks_named_survives_the_loss_of_one_chassis_after_another() {

@@ -104,8 +104,6 @@ pub enum Bug {
     CountTooFewHolders,
     /// A receipt counts as safe on k machines of one rack.
     IgnoreRacks,
-    /// A receipt counts as safe on k neighbours of a list whose racks are not named.
-    IgnoreChassis,
     /// A safe mark that a machine's ranks share counts for any incarnation of its rank.
     UsePredecessorsMark,
     /// A lane goes on after it has lost a frame of carried receipts.
@@ -162,6 +160,8 @@ pub enum Bug {
     CarryBeforeNaming,
     /// A gather begins with the loggers of its own ranks, and not of all that have been replaced since the last sweep.
     GatherForOwnOnly,
+    /// A receipt counts as safe on k neighbours of a list whose racks are not named.
+    IgnoreChassis,
     /// A rank goes on asking loggers that have been declared lost.
     AskLostLoggers,
     /// A source says that it has sent no more, because its daemon has not read of what left on a lane.

@@ -38,7 +38,7 @@ macro_rules! caught {
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
             // The last few take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs, shares.rs and rebalancing.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::CarryBeforeNaming, Bug::GatherForOwnOnly, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked, Bug::UnderstateEnd], Bug::value_variants());
+            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::CarryBeforeNaming, Bug::GatherForOwnOnly, Bug::IgnoreChassis, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked, Bug::UnderstateEnd], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -92,7 +92,6 @@ caught! {
     carrying_nothing_within_a_machine_is_caught: CarryNothingWithinMachine,
     counting_too_few_holders_is_caught: CountTooFewHolders,
     counting_holders_of_one_rack_is_caught: IgnoreRacks,
-    counting_holders_of_one_chassis_is_caught: IgnoreChassis,
     using_a_predecessors_shared_mark_is_caught: UsePredecessorsMark,
     taking_a_payload_after_a_lost_frame_is_caught: TakeAfterLostFrame,
     logging_without_the_carried_receipts_is_caught: LogWithoutCarried,

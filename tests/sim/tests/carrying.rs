@@ -171,11 +171,10 @@ fn carrying_before_the_peer_is_noted_is_caught() {
     peer_is_never_named(Some(Bug::CarryBeforeNaming));
 }
 
-#[test]
-fn a_reading_outlives_any_four_neighbours_and_the_job_does_not_wait_for_them() {
+fn four_neighbours(bug: Option<Bug>) {
     for first in 0..4 {
         let path = Vec::from_iter(first..first + 6);
-        let mut job = Story::new(Scenario { racks: 25, ..chain_among(20, &path, 3) });
+        let mut job = Story::new(Scenario { racks: 25, bug, ..chain_among(20, &path, 3) });
         job.run_for(SECOND / 2).lose_messages(|from, to, it| {
             from != to && matches!(it, Message::Receipts { .. } | Message::Carried { .. })
         });
@@ -183,6 +182,17 @@ fn a_reading_outlives_any_four_neighbours_and_the_job_does_not_wait_for_them() {
         assert!(job.await_incarnation(first, 1).now() < lost + 2 * SECOND);
         job.heal().finish().assert_same_as_failure_free().assert_restarted_only(&path[..4]);
     }
+}
+
+#[test]
+fn a_reading_outlives_any_four_neighbours_and_the_job_does_not_wait_for_them() {
+    four_neighbours(None);
+}
+
+#[test]
+#[should_panic(expected = "PastIsCarried")]
+fn counting_holders_of_one_chassis_is_caught() {
+    four_neighbours(Some(Bug::IgnoreChassis));
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl Ledger {
         let racks = BTreeSet::from_iter(self.live().map(|(_, machine)| &machine.rack)).len();
         let has_racks = (ENOUGH_RACKS..self.seats.len()).contains(&racks);
         *self.places_mut() =
-            Places::new(berths.iter().map(|it| Some(it.machine.as_ref()?.0)), width, has_racks);
+            Places::new(berths.iter().map(|it| Some(it.machine.as_ref()?.0)), self.k, width, has_racks);
         let listed = std::mem::take(&mut self.seats);
         self.seats = partners::interleave(&self.roster, &listed);
         for berth in &absent {

@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 
 /// The usual number of machines in one chassis.
 pub const CHASSIS: u32 = 4;
+/// In a shorter list, one chassis may have most voters, or k members of a set.
+const SHORTEST: usize = 18;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Places {
@@ -26,14 +28,16 @@ impl Places {
     /// `list` has `None` for a machine that never came. Sets have up to `width` members.
     pub fn new(
         list: impl ExactSizeIterator<Item = Option<MachineId>>,
+        k: usize,
         width: usize,
         has_racks: bool,
     ) -> Places {
         // Where there is only one group, every set has most machines, and there is nothing to choose.
         let groups = list.len() / width;
         let reach = if groups > 1 { CHASSIS.max(groups as u32) } else { 0 };
+        let is_spread = list.len() >= SHORTEST && groups > 1 && groups * (k - 1) >= CHASSIS as usize;
         let of = list.zip(0..).filter_map(|(id, place)| Some((id?, place))).collect();
-        Places { of, reach, groups: groups.max(1) as u32, presumes_chassis: reach > 0 && !has_racks }
+        Places { of, reach, groups: groups.max(1) as u32, presumes_chassis: is_spread && !has_racks }
     }
 
     /// A machine that has come back is where it was.

@@ -23,6 +23,7 @@ pub struct Copies {
     places: BTreeMap<MachineId, u32>,
     /// The rosters that it has seen. Each real member shows it every one.
     versions: BTreeSet<u64>,
+    had_crowded_set: bool,
     had_few_racks: bool,
     had_enough_racks: bool,
 }
@@ -55,6 +56,13 @@ impl Copies {
                         roster.places.of(id).filter(|_| roster.places.presumes_chassis()).map(|it| (id, it)),
                     );
                 }
+                // The job then waits for a chassis, since k loggers may all be in it.
+                let sets = roster.ranks.distinct().flat_map(|placement| &placement.sets);
+                self.had_crowded_set |= sets.map(|set| &set.members).any(|members| {
+                    let mut places = Vec::from_iter(members.iter().filter_map(|id| self.places.get(id)));
+                    places.sort_unstable();
+                    places.windows(common.k()).any(|some| some[some.len() - 1] - some[0] < 4)
+                });
                 let living = roster.machines.values().filter(|machine| !machine.lost);
                 let racks = BTreeSet::from_iter(living.map(|machine| &machine.rack)).len();
                 *(if racks < 3 { &mut self.had_few_racks } else { &mut self.had_enough_racks }) = true;
@@ -204,7 +212,10 @@ impl Copies {
             let places: Option<BTreeSet<_>> = holders.iter().map(|holder| self.places.get(holder)).collect();
             let is_one_chassis =
                 places.is_some_and(|it| it.first().zip(it.last()).is_some_and(|(a, b)| *b - *a < 4));
-            if holders.len() < k || k > 1 && is_one_chassis || racks.len() < k.min(2) && !self.had_few_racks {
+            if holders.len() < k
+                || is_one_chassis && !self.had_crowded_set
+                || racks.len() < k.min(2) && !self.had_few_racks
+            {
                 return;
             }
             life.safe = holders.iter().map(|&holder| life.reach_of(holder)).min().expect("there are k");

@@ -100,5 +100,7 @@ fn a_log_shrinks_to_a_lower_budget_though_all_that_it_holds_only_awaits_checkpoi
 fn a_log_with_room_to_spill_keeps_its_rank_going_while_checkpoints_are_late() {
     let mut job = Job::new(Shape { ranks: 2, page_size: 4096, budget: 128 * KIB, longest: 16 * KIB }, 0);
     job.refuses_captures = true;
-    job.run_until("three budgets to be spilled by each", |job| job.spills > 2 * 3 * 32);
+    while job.spills < 2 * 4 * 32 {
+        job.advance(1);
+    }
 }

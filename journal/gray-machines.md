@@ -1,0 +1,36 @@
+# Gray machines
+
+**Decision:** a machine that lags far behind its fellow replicas is shunned as a vault, logger and voter at once, which copies nothing. It leaves the replica sets only after two more minutes.
+
+## The problem
+
+Gossip clears a machine that answers at all. Each rank passed over a late logger or vault by itself, again and again, and nobody told the user.
+On 250 virtual machines, seven were slow at some time, each for 15 to 90 s. To leave the sets costs about as much copying as a loss, so that must not follow every such spell.
+
+## Who judges
+
+| Option | Verdict |
+|---|---|
+| A fixed bound on round trips | not built. On a busy computer all pass it |
+| Each machine times its own pings, and compares that with its partners' | not built. One whose processors are rationed pings only while it runs, and sees nothing |
+| The times of receipts | not built. A quiet rank has none, and a shunned logger's are not awaited |
+| Complaints to consensus, which counts them | not built. Each would be a decision that all machines hear |
+| **Each machine probes its replicas, and tells each how it compares with the rest** | chosen. The accused counts its accusers, and makes one proposal |
+
+A prober compares members with each other, so its own bad link accuses nobody, and nor does a busy computer. Only the part of a round trip beyond 30 ms counts: a packet that TCP sends again costs 200 ms, and a busy scheduler a few.
+It takes half of the probers, and two if there are two, in four windows of 5 s. So one pause does not count. Probes go out at a tick, five times a second, when the daemons are awake anyway.
+
+A vault that has been late stays at the back of its writers' queues for a minute, which says nothing of whether it still is slow. So its machine then times a sync of 4 MiB, once in each window.
+
+**Wrong guesses.** The others were at first judged by the same window alone. In a test in which one probe in 30 stalls everywhere, that named a healthy machine seven times in 50 minutes, since most of the others have a calm window. Their last few now count too.
+And at first nobody probed a machine that had left all sets, so it would have seemed well, got duties again, and so on. Four hosts now go on probing it.
+
+## What it gives up
+
+Whole copies would cost more than a slow vault, so a gray one still gets shares if only k others are left. It keeps its vote and its places wherever a rack could not be lost without it.
+A spare that is in no set is not probed. Sweeps, gathers and the spreading of decisions still pass through a gray machine.
+
+## Logs spill whatever they hold
+
+A log did not spill once a whole budget only awaited checkpoints, on the guess that it then gained nothing. That holds if checkpoints are always too slow.
+But they are mostly late for a while, for somebody else's slow machine, and ranks stood still for 5 to 8 s with their spill unused.
