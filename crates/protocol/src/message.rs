@@ -94,6 +94,15 @@ pub enum Message {
         /// The greatest that it has.
         pledge: Option<Box<crate::durability::Pledge>>,
     },
+    /// Asks a vault what it holds, and seals nothing. The answer is only a hint.
+    Peek {
+        rank: Rank,
+    },
+    Peeked {
+        rank: Rank,
+        copies: Vec<CopyId>,
+        pledge: Option<Box<crate::durability::Pledge>>,
+    },
     /// Asks a sealed logger for some of the receipts that `writer` left, from `at`.
     Read {
         by: IncarnationId,

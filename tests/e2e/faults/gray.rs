@@ -1,5 +1,6 @@
 //! Machines that are alive, and serve others badly.
 
+use super::ON_DISK;
 use regrow_tests::Cluster;
 
 fn wait_for_event(cluster: &mut Cluster, words: &str) {
@@ -18,7 +19,7 @@ fn a_spare_that_loses_packets_is_named_and_serves_again_when_it_is_well() {
 
 #[test]
 fn a_machine_with_a_slow_store_is_named_and_serves_again_when_that_is_mended() {
-    let mut cluster = Cluster::run_orphans("-n 5 --machines 5");
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 {ON_DISK}"));
     wait_for_event(cluster.slow_disk("m1"), "m1 has a store that is far slower");
     wait_for_event(cluster.mend_disk("m1"), "m1 is well again");
     assert!(cluster.status().ranks.iter().all(|rank| rank.incarnation == 0));

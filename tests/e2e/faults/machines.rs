@@ -172,7 +172,9 @@ fn a_crashed_rank_recovers_while_a_machine_that_it_does_not_need_is_paused() {
 fn crash_beside_a_paused_pair(mode: &str) -> Cluster {
     let options = "-n 6 --machines 6 --failure-timeout 2m --checkpoint-every 1h";
     let mut cluster = Cluster::run(options, &Program::new("pairs.c", mode));
-    cluster.wait_for_leader().wait_to_see("steps", |status| status.ranks.iter().filter(|it| it.deliveries > 10).count() == 6);
+    cluster
+        .wait_for_leader()
+        .wait_to_see("steps", |status| status.ranks.iter().filter(|it| it.deliveries > 10).count() == 6);
     let stranger = if cluster.leader() == "m3" { "m2" } else { "m3" };
     cluster.pause(&[stranger]).kill_rank(0);
     let before =

@@ -194,7 +194,7 @@ impl Ledger {
     /// Applies commands that were decided together. Void ones change nothing.
     pub fn apply<'a>(&mut self, unix_ms: u64, commands: impl IntoIterator<Item = &'a Command>) {
         // Mending the sets takes a look at every machine, and a whole rack may join at once.
-        let mut has_newcomers = false;
+        let (mut has_newcomers, suspects) = (false, self.suspects.clone());
         for command in commands {
             if !matches!(command, Command::Join { .. }) && std::mem::take(&mut has_newcomers) {
                 self.replace(&BTreeSet::new());
@@ -225,6 +225,9 @@ impl Ledger {
         }
         if has_newcomers {
             self.replace(&BTreeSet::new());
+        }
+        if suspects != self.suspects && self.roster.end.is_none() {
+            self.name_heirs();
         }
         // In this order, since the drain of an idle machine may be over at once, and ranks may have been bound for that.
         self.advance_moves();

@@ -20,6 +20,33 @@ struct Candidate<'a> {
     ranks: usize,
 }
 
+/// With more silent machines than this, it is more likely the network that has failed.
+const MOST_HEIRS: usize = 64;
+
+impl Ledger {
+    /// Call when the suspects have changed.
+    pub(super) fn name_heirs(&mut self) {
+        let mut heirs = BTreeMap::new();
+        if self.protected
+            && (1..=MOST_HEIRS).contains(&self.suspects.len())
+            && self.obstacle(&self.suspects).is_none()
+        {
+            let mut loads = Loads::new(self, self.roster.ranks.iter().map(|rank| rank.machine));
+            loads.candidates.retain(|it| !self.suspects.contains(&it.id));
+            for &suspect in self.suspects.iter() {
+                let homes =
+                    BTreeSet::from_iter(loads.rehouse(self, suspect).into_iter().map(|(_, home)| home));
+                let spare =
+                    homes.first().filter(|home| homes.len() == 1 && !self.roster.hosts.contains(home));
+                heirs.extend(spare.map(|&spare| (suspect, spare)));
+            }
+        }
+        if heirs != *self.roster.heirs {
+            self.revise().heirs = heirs.into();
+        }
+    }
+}
+
 impl<'a> Loads<'a> {
     /// `homes` names the machine of each rank that has one.
     pub fn new(ledger: &'a Ledger, homes: impl Iterator<Item = MachineId>) -> Loads<'a> {
@@ -52,6 +79,8 @@ impl<'a> Loads<'a> {
         let ranks: Vec<Rank> = ledger.roster.ranks.on(machine).collect();
         let Some(&first) = ranks.first() else { return Vec::new() };
         let holders = &ledger.roster.ranks[first as usize].sets.last().expect("a rank has a set").members;
+        // One that has been fetching has more than any of those.
+        let holders = ledger.roster.heirs.get(&machine).map_or(&holders[..], std::slice::from_ref);
         let Machine { platform, size, .. } = ledger.roster.machines[&machine];
         let homes = self.place_from(ranks.len(), size, holders, |_, other| other.platform == platform);
         ranks.into_iter().zip(homes.expect("a machine of that platform is left")).collect()

@@ -85,7 +85,9 @@ fn a_gray_leader_or_voter_gives_up_its_vote_and_the_job_can_lose_as_many_through
                 "{}",
                 cluster.describe()
             );
-            cluster.voters().len() == 5 && !cluster.voters().contains(&voter)
+            let has_leader =
+                cluster.machines.iter().any(|it| it.control.as_ref().is_some_and(|it| it.is_leader()));
+            has_leader && cluster.voters().len() == 5 && !cluster.voters().contains(&voter)
         });
         assert!(!has_failure(cluster.view()), "{}", cluster.describe());
     });

@@ -60,7 +60,7 @@ use batches::Batches;
 use holder::Holder;
 use hosted_rank::HostedRank;
 use pool::Pool;
-use recovery::{Inheritance, Progress, Recovery};
+use recovery::{EarlyFetches, Inheritance, Progress, Recovery};
 use replica::Replica;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -118,6 +118,7 @@ pub struct Machine {
     slots: Slots,
     replicas: BTreeMap<Rank, Replica>,
     holder: Holder,
+    early_fetches: EarlyFetches,
     batches: Batches,
     archiving: Archiving,
     /// Whether the last flush left any rank waiting for room on a link.
@@ -140,6 +141,7 @@ impl Machine {
             slots: BTreeMap::new(),
             replicas: BTreeMap::new(),
             holder: Holder::default(),
+            early_fetches: EarlyFetches::default(),
             batches: Batches::default(),
             archiving: Archiving::default(),
             is_stalled: false,
@@ -278,11 +280,12 @@ impl Machine {
                     self.slots.insert(rank, (incarnation_id, slot));
                 }
                 None => {
-                    let recovery = Recovery::new(incarnation_id, &placement.sets);
+                    let recovery = self.early_fetches.recover(incarnation_id, cx);
                     self.slots.insert(rank, (incarnation_id, RankSlot::Recovering(Box::new(recovery))));
                 }
             }
         }
+        self.early_fetches.handle_roster(cx);
         self.holder.handle_roster(&mut self.slots, cx);
     }
 
@@ -355,7 +358,7 @@ impl Machine {
                 }
             }
             VaultEvent::FetchFailed { id, from, reason } => {
-                if let Some((_, RankSlot::Recovering(recovery))) = self.slots.get_mut(&id.rank) {
+                if let Some(recovery) = self.recovery(id.rank) {
                     recovery.handle_fetch_failure(id, from, &reason, now);
                 }
             }
@@ -364,10 +367,7 @@ impl Machine {
 
     /// A checkpoint has been fetched. Says whether the driver must keep it for [`RankProcesses::start`].
     pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
-        match self.slots.get_mut(&id.rank) {
-            Some((_, RankSlot::Recovering(recovery))) => recovery.handle_fetched(id, manifest),
-            _ => false,
-        }
+        self.recovery(id.rank).is_some_and(|recovery| recovery.handle_fetched(id, manifest))
     }
 
     /// The same for the checkpoint of this number in the archive that the job went on from.
@@ -397,6 +397,7 @@ impl Machine {
                 .into_iter()
                 .for_each(|hosted_rank| hosted_rank.flush(cx));
         }
+        self.early_fetches.advance(cx);
         self.holder.gather(&self.slots, cx);
         for &mut (incarnation_id, ref mut slot) in self.slots.values_mut() {
             if let RankSlot::Recovering(recovery) = slot
@@ -454,6 +455,14 @@ impl Machine {
         }
         self.archiving.advance(&mut self.slots, cx);
         self.batches.advance(&mut self.slots, cx);
+    }
+
+    fn recovery(&mut self, rank: Rank) -> Option<&mut Recovery> {
+        match self.slots.get_mut(&rank) {
+            Some((_, RankSlot::Recovering(recovery))) => Some(recovery),
+            Some(_) => None,
+            None => self.early_fetches.get(rank),
+        }
     }
 
     fn hosted_rank(&self, rank: Rank) -> Option<&HostedRank> {

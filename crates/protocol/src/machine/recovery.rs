@@ -8,7 +8,10 @@
 //!
 //! A provisional checkpoint counts only if a member has its certificate, or if the rank has to [jump](crate::durability) to it.
 
+mod early;
 mod fetching;
+
+pub use early::EarlyFetches;
 
 use super::gathers::Gathers;
 use super::standstill::{self, Need, Standstill};
@@ -86,6 +89,8 @@ pub struct Recovery {
     /// When a member first did not deliver, since the last progress.
     troubled: Option<Time>,
     fetching: Vec<Fetch>,
+    /// What was begun while the loss was being confirmed, until a checkpoint has been chosen.
+    early: Option<Box<Recovery>>,
     /// When each copy last ended a fetch. A member's share may be sound though its whole copy is not.
     unread: BTreeMap<Holder, Time>,
     /// No vault has a checkpoint, and the archive's has been asked for.
@@ -113,6 +118,7 @@ impl Recovery {
             failed: BTreeMap::new(),
             troubled: None,
             fetching: Vec::new(),
+            early: None,
             unread: BTreeMap::new(),
             is_loading: false,
             checkpoint: None,
@@ -280,16 +286,15 @@ impl Recovery {
     }
 
     fn seal(&self, cx: &mut Context<impl World>) {
-        let mut members: Vec<MachineId> =
-            self.sets.iter().flat_map(|set| set.members.iter().copied()).collect();
-        members.sort();
-        members.dedup();
-        let seal = Message::Seal { by: self.incarnation_id };
-        for member in members {
-            if !self.answers.contains_key(&member) && !cx.roster.is_lost(member) {
-                cx.world.send(Peer::Machine(member), &seal, &[]);
-            }
+        for member in self.unanswered(cx) {
+            cx.world.send(Peer::Machine(member), &Message::Seal { by: self.incarnation_id }, &[]);
         }
+    }
+
+    fn unanswered<W>(&self, cx: &Context<W>) -> impl Iterator<Item = MachineId> + use<W> {
+        let members = self.sets.iter().flat_map(|set| set.members.iter().copied());
+        BTreeSet::from_iter(members.filter(|it| !self.answers.contains_key(it) && !cx.roster.is_lost(*it)))
+            .into_iter()
     }
 
     /// Says whether all the loggers' receipts are here.

@@ -237,6 +237,11 @@ impl Replica {
         cx.world.send(peer, &Message::Sealed { by, receipts, copies, durable, pledge }, &[]);
     }
 
+    pub fn handle_peek(&self, peer: Peer, rank: Rank, cx: &mut Context<impl World>) {
+        let (copies, pledge) = (self.copies.keys().copied().collect(), self.pledge.clone());
+        cx.world.send(peer, &Message::Peeked { rank, copies, pledge }, &[]);
+    }
+
     pub fn handle_read(
         &mut self,
         peer: Peer,

@@ -66,6 +66,16 @@ impl Machine {
             Message::Seal { by } => {
                 return replica(&mut self.replicas, by.rank).handle_seal(peer, by, cx);
             }
+            Message::Peek { rank } => {
+                return self.replicas.get(&rank).unwrap_or(&Replica::default()).handle_peek(peer, rank, cx);
+            }
+            Message::Peeked { rank, ref copies, ref pledge } => {
+                if let (Peer::Machine(from), Some(early)) = (peer, self.early_fetches.get(rank)) {
+                    let (copies, pledge) = (copies.clone(), pledge.as_deref().cloned());
+                    early.handle_sealed(from, Answer { receipts: None, copies, durable: None, pledge });
+                }
+                return;
+            }
             Message::Read { by, writer, at } => {
                 return replica(&mut self.replicas, by.rank).handle_read(peer, by, writer, at, cx);
             }

@@ -53,6 +53,9 @@ pub struct Roster {
     /// These, and the peers that they know of, hold all carried receipts that a recovery can need.
     #[serde(default)]
     pub unswept: Arc<BTreeSet<Vec<MachineId>>>,
+    /// For each silent machine, the spare that would get all its ranks. That fetches their checkpoints meanwhile.
+    #[serde(default)]
+    pub heirs: Arc<BTreeMap<MachineId, MachineId>>,
     /// The live machines that no rank's replica set has ever named. They hold nothing, and eras take no account of them.
     pub unused: Arc<BTreeSet<MachineId>>,
     /// The vaults that have lost a copy and may have lost others, each with the version in which that became known.

@@ -166,7 +166,7 @@ impl Port for Link {
 
     fn append(&mut self, rank: Rank, wanted: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
         let to = Destination::Rank(rank);
-        let len = wanted.min(self.log_size - self.backlog);
+        let len = wanted.min(self.log_size.saturating_sub(self.backlog));
         self.is_full = len < wanted;
         if len > 0 {
             self.backlog += len;

@@ -14,7 +14,7 @@ const LAST_ANSWERS: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fetch {
-    id: CheckpointId,
+    pub id: CheckpointId,
     from: Vec<Holder>,
     since: Time,
 }
@@ -22,6 +22,10 @@ pub struct Fetch {
 impl Fetch {
     pub fn asks(&self, machine: MachineId) -> bool {
         self.from.iter().any(|holder| holder.machine == machine)
+    }
+
+    pub fn asks_lost(&self, cx: &Context<impl World>) -> bool {
+        self.from.iter().any(|holder| cx.roster.is_lost(holder.machine))
     }
 }
 
@@ -34,6 +38,9 @@ impl Answer {
 impl Recovery {
     /// Says whether this is the checkpoint to start from.
     pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
+        if let Some(early) = &mut self.early {
+            return early.handle_fetched(id, manifest);
+        }
         let wanted = self.checkpoint.is_none() && self.fetching.iter().any(|fetch| fetch.id == id);
         if wanted {
             self.checkpoint = Some(Some((id, manifest.clone())));
@@ -44,6 +51,7 @@ impl Recovery {
     }
 
     pub fn handle_fetch_failure(&mut self, id: CheckpointId, from: MachineId, reason: &str, now: Time) {
+        self.early.iter_mut().for_each(|early| early.handle_fetch_failure(id, from, reason, now));
         let ended = self.fetching.iter().position(|fetch| fetch.id == id && fetch.asks(from));
         if let Some(ended) = ended.filter(|_| self.checkpoint.is_none()) {
             let holder = self.fetching.remove(ended).from.into_iter().find(|holder| holder.machine == from);
@@ -53,11 +61,15 @@ impl Recovery {
     }
 
     pub(super) fn fetch(&mut self, cx: &mut Context<impl World>) {
-        self.fetching.retain(|fetch| !fetch.from.iter().any(|it| cx.roster.is_lost(it.machine)));
+        self.fetching.retain(|fetch| !fetch.asks_lost(cx));
         if self.fetching.iter().any(|fetch| cx.now < fetch.since + FETCH_PATIENCE) {
             return;
         }
-        match self.choose_checkpoint(PASSED_OVER, cx).or_else(|| self.choose_checkpoint(RETRY, cx)) {
+        let choice = self.choose_checkpoint(PASSED_OVER, cx).or_else(|| self.choose_checkpoint(RETRY, cx));
+        if choice.as_ref().is_some_and(|chosen| self.take_over(chosen.as_ref().map(|(id, _)| *id), cx)) {
+            return;
+        }
+        match choice {
             None => {}
             Some(None) if self.must_jump(cx) => {}
             Some(None) if cx.roster.archives.is_resumed => {
@@ -71,13 +83,25 @@ impl Recovery {
                 holders.retain(|it| {
                     !self.failed.get(&it.machine).is_some_and(|&(at, _)| self.is_overdue(at, cx))
                 });
-                if let Some(from) = self.choose_sources(holders, cx)
-                    && (from[0].share.is_none() || !self.expects_answers(cx))
-                {
-                    cx.world.fetch(id, &from);
-                    self.fetching.push(Fetch { id, from, since: cx.now });
-                }
+                self.begin_fetch(id, holders, cx);
             }
+        }
+    }
+
+    pub(super) fn fetch_early(&mut self, cx: &mut Context<impl World>) {
+        if self.fetching.is_empty()
+            && let Some(Some((id, holders))) = self.choose_checkpoint(PASSED_OVER, cx)
+        {
+            self.begin_fetch(id, holders, cx);
+        }
+    }
+
+    fn begin_fetch(&mut self, id: CheckpointId, holders: Vec<Holder>, cx: &mut Context<impl World>) {
+        if let Some(from) = self.choose_sources(holders, cx)
+            && (from[0].share.is_none() || !self.expects_answers(cx))
+        {
+            cx.world.fetch(id, &from);
+            self.fetching.push(Fetch { id, from, since: cx.now });
         }
     }
 
