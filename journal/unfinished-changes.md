@@ -48,7 +48,8 @@ That Slurm has finished with a node was considered as a proof, and not used: it 
 ## What remains
 
 - A machine that wakes, lands a call and is rebooted, with no daemon of the job's there in between, looks like one that crashed. A rank's write, append, truncation or change of name shows in the last look at its file.
-  A change of attributes, a command's call, and one that only a resume has found do not. To doubt those would put a doubt on every crash that is followed by a reboot.
+  A change of attributes, a command's call, and one that only a resume has found do not. That was first left as an assumption, but a test ended with code 0 and a file that everybody could read.
+  Now a reboot ends such a watch with a doubt, unless it came before the resume or the user has deleted the record. The price is a needless doubt for a machine that crashes inside such a call, and a model's own writes are not among them.
 - A client that writes its cache back over another's later bytes, long after the call returned, is followed only for the latest writes. Lustre, GPFS and Ceph rule that out by their locks.
 - A late creation of a file cannot be fenced, so a machine that is lost for good in that instant leaves a doubt.
 - A job on a local disk that is killed in a write, and resumed in another container, cannot see the old process, and gets a doubt.

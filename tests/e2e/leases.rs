@@ -349,11 +349,15 @@ fn a_late_write_to_a_file_that_the_job_has_replaced_leaves_no_doubt() {
 /// The rank freezes inside a write on the computer `a`, whose processes no other can see, to a shared file system that is not NFS.
 /// Its successor writes over that, and then come `commands`.
 fn assert_says_after_freeze_elsewhere(commands: &str, expected: &[&str]) {
+    assert_says_after_freeze_in("overwrite", "line", commands, expected);
+}
+
+fn assert_says_after_freeze_in(how: &str, text: &str, commands: &str, expected: &[&str]) {
     let [paused, freeze] = ["paused.c", "freeze.c"].map(|it| Program::new(it, "").path.display().to_string());
-    let wrapper = format!("echo waiting for go; exec {paused} overwrite");
+    let wrapper = format!("echo waiting for go; exec {paused} {how}");
     let commands = format!(
         r#"await '[ -e ready ]'; rank=$(<ready); daemon=$(cut -d' ' -f4 /proc/$rank/stat)
-        mkfifo /srv/thaw; {freeze} $rank last line </srv/thaw & thawed=$!; exec 4>/srv/thaw
+        mkfifo /srv/thaw; {freeze} $rank last {text} </srv/thaw & thawed=$!; exec 4>/srv/thaw
         await '[ -e frozen ]'; kill -STOP $daemon; await '[ -e done ]'; thaw() {{ exec 4>&-; wait $thawed; echo "log $(<log)"; }}
         finished() {{ touch stop; await "regrow status job --json | grep -q state.:.finished"; }}
         {commands}"#
@@ -386,6 +390,22 @@ fn another_computers_write_that_cannot_be_fenced_is_a_doubt_until_a_daemon_there
     };
     assert_says_after_freeze_elsewhere(&heard(""), &["a was changing /srv/shared/log", "exit 1"]);
     assert_says_after_freeze_elsewhere(&heard("kill -KILL $rank;"), &["exit 0"]);
+}
+
+/// No look at the file shows whether such a call has landed, and the job might have acted on it.
+#[test]
+fn a_change_of_mode_that_may_have_landed_before_a_reboot_leaves_a_doubt_unless_the_user_rules_that_out() {
+    let rebooted = |before: &str| {
+        format!(
+            r#"{before}; kill -KILL $daemon; (cd $INSIDE; reboot a); before=$(cksum <job/heard/a)
+            ssh a regrow node $PWD/job --name e --address a:7799 --store /var/tmp/e 4>&- &
+            await '[ "$(cksum <job/heard/a)" != "$before" ]'; touch stop; ended; stat -c 'mode %a' log"#
+        )
+    };
+    let expected = ["a was changing /srv/shared/log", "exit 1", "mode 644"];
+    assert_says_after_freeze_in("protect", "chmod", &rebooted("thaw"), &expected);
+    let switched_off = rebooted("kill -KILL $rank; find job/in-flight -type f -delete");
+    assert_says_after_freeze_in("protect", "chmod", &switched_off, &["exit 0", "mode 600"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 /* Stops a process at the system call that writes TEXT, or makes a directory or empties a file of that name, as a machine may be paused anywhere.
  *
  * usage: freeze PID early|before|inside|last|after TEXT
- * The TEXT `unlink` stands for any deletion, and `truncate` for any opening that empties a file.
+ * The TEXT `unlink` stands for any deletion, `chmod` for any change of an open file's mode, and `truncate` for any opening that empties a file.
  * It makes the file `go` once it is watching. `before` is in front of the instruction, and `after` is behind it. In both
  * cases it returns when the process is stopped. `inside` makes `frozen`, and lets the call go on when its stdin ends.
  * `last` does so too, but kills the process as the call returns.
@@ -28,6 +28,7 @@ int main(int argc, char **argv) {
         ptrace(PTRACE_GETREGS, pid, 0, &regs);
         if (regs.orig_rax == SYS_timer_settime && !strcmp(argv[2], "early")) break;
         if (!strcmp(argv[3], "unlink") && (regs.orig_rax == SYS_unlink || regs.orig_rax == SYS_unlinkat)) break;
+        if (!strcmp(argv[3], "chmod") && regs.orig_rax == SYS_fchmod) break;
         int empties = regs.orig_rax == SYS_openat && regs.rdx & O_TRUNC;
         if (empties && !strcmp(argv[3], "truncate")) break;
         if (!empties && regs.orig_rax != SYS_write && regs.orig_rax != SYS_pwrite64 && regs.orig_rax != SYS_mkdirat) continue;

@@ -41,7 +41,7 @@ static void clone_range(void) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|empty|replace|child|request|unlock|clone");
+    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|empty|replace|child|request|unlock|clone|protect");
     if (!strcmp(argv[1], "clone")) {
         if (fork() == 0) clone_range();
     } else if (!strcmp(argv[1], "request")) {
@@ -53,6 +53,10 @@ int main(int argc, char **argv) {
         REQUIRE(flock(lock, LOCK_EX) == 0, "the file cannot be locked");
         gate();
         flock(lock, LOCK_UN);
+    } else if (!strcmp(argv[1], "protect")) {
+        int log = creat("log", 0640);
+        gate();
+        REQUIRE(fchmod(log, 0644) == 0 && fchmod(log, 0600) == 0, "the log cannot be protected");
     } else if (!strcmp(argv[1], "rewrite")) {
         int log = creat("log", 0644);
         REQUIRE(write(log, "line\n", 5) == 5 && close(log) == 0, "the log cannot be written");

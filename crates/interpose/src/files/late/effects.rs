@@ -89,6 +89,8 @@ impl Effect {
                     self.is_changed = true;
                 }
             }
+            // The same claim may set another value.
+            State::Opaque => self.is_changed = true,
             _ => self.is_changed = claims != [own],
         }
     }

@@ -154,9 +154,16 @@ impl Watch {
             return Ok(Fate::Landed);
         }
         // A record that names no computer is in one machine's copy of the job directory.
-        let is_dismissed = || Ok(by.origin.host != 0 && directory().read(self.name.as_bytes(), 0)?.is_none());
+        let is_dismissed = || -> Result<bool> {
+            Ok(by.origin.host != 0 && directory().read(self.name.as_bytes(), 0)?.is_none())
+        };
         match by.fate(at.host.is_some(), *resumed)? {
             Fate::Unheard => is_dismissed().map(|it| if it { Fate::Gone } else { Fate::Unheard }),
+            // It may have landed before the reboot, and only the user can rule that out.
+            Fate::Gone if self.record.state == State::Opaque => {
+                let is_harmless = is_dismissed()? || by.was_gone_by(resumed.unwrap_or_default())?;
+                Ok(if is_harmless { Fate::Gone } else { Fate::Returned })
+            }
             fate => Ok(fate),
         }
     }

@@ -94,9 +94,12 @@ impl Session<'_> {
                 continue;
             }
             let found = has_changed.then(|| watch.effect.look(file.as_fd()).unwrap_or(State::Opaque));
-            match found.filter(|_| fate == Fate::Unheard) {
-                Some(State::Opaque) => doubt::note(&doubt_about_future(&watch.story())),
-                Some(found) if watch.effect.would_harm(&found) => {
+            match found {
+                Some(State::Opaque) if fate == Fate::Unheard => {
+                    doubt::note(&doubt_about_future(&watch.story()))
+                }
+                Some(State::Opaque) => doubt::note(&doubt_about_past(&watch.story())),
+                Some(found) if fate == Fate::Unheard && watch.effect.would_harm(&found) => {
                     self.leave_to_last_rank(&watch, fate, &found)
                 }
                 _ => self.leave_note(&watch, Vec::new()),

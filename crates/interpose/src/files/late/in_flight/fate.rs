@@ -62,6 +62,14 @@ impl Unended {
         })
     }
 
+    /// For one that is [`Fate::Gone`]: whether it was so already when what it had done was taken back.
+    pub(super) fn was_gone_by(&self, undone: Duration) -> Result<bool> {
+        let computer = &self.origin.computer;
+        let off = regrow_nfs::switched_off(&job(), computer)?;
+        let heard = Heard::read(&job(), computer)?.filter(|heard| heard.time > self.time);
+        Ok(self.time < off && off < undone || heard.is_some_and(|heard| heard.time < undone + LAUNCH))
+    }
+
     /// Whether the call can land after a look at its file that is made now.
     pub(super) fn may_yet_land(&self, is_on_own_disk: bool, undone: Option<Duration>) -> Result<bool> {
         match self.is_seen_outside_calls(is_on_own_disk) {
