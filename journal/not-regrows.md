@@ -31,7 +31,7 @@ The proof holds only for a snapshot that is younger than the last stamp, so each
 | A wrapper goes on without a killed command, and a rebuilt command runs as it is | The same files under both (`assumptions::`) |
 | An unwatched program gets a file server's errors | The same output under both (`faults::outages`) |
 | NFS erases stores, and an unprotected job's writes | MPICH loses one of two bytes in both ways (`nfs/one-page-is-shared-as-under-mpich`). Of appends, open(2) warns that they can corrupt a file on NFS |
-| GlusterFS gives stale bytes | One rank wrote and synced a word, and another read it after a barrier. Through two clients 49 of 50 readings were stale, and through one client none, under MPICH and Regrow alike. So this claim has the flaw of the first above: ranks that have been parted can read stale bytes where MPICH would not. That is not noticed, and stays a known issue |
+| GlusterFS gives stale bytes | One rank wrote and synced a word, and another read it after a barrier. Through two clients 49 of 50 readings were stale, and through one client none, under MPICH and Regrow alike. So this claim has the flaw of the first above: ranks that have been parted can read stale bytes where MPICH would not. Any change there by a parted rank now leaves a doubt. Marking each name that two ranks of a machine use would spare jobs that share no file, but links, listings and open files would each need a rule, so that was not built |
 | A pending receive's buffer is filled early | MPI, on nonblocking communication: "The receiver should not access any part of the receive buffer after a nonblocking receive operation is called, until the receive completes." |
 | A resume changes a listing's order | readdir(3) leaves the order to the file system. A listing that is *under way* must not skip or repeat a name, though. One of 3,000 files, archived after 500 and deleted as it went, was right on tmpfs and ext4 |
 | Commands see other device numbers after a move | POSIX.1-2024 makes a file's identity unique only "at any given time in a system". This was read in quotations of `<sys/stat.h>`, and not run |

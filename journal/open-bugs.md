@@ -20,9 +20,8 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A `TMPDIR` that only other computers cannot make.
 - On NFS: what is left of the wait of 90 s. That needs the emulated computer.
 - A paused machine's lock on another file server than the job directory's, which needs two servers.
-- Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
+- What a power cut undoes on GlusterFS or on an own disk.
 - The last call of a resume that is cut off.
-- A call that a machine finishes unheard before it reboots.
 - A static command in a `TMPDIR` that was not made again, a job that renames its own directory, and a second thread's replayed `dlopen`.
 - A `SIGKILL` that is blamed on memory, a large rank beside a store on tmpfs, and NWChem as root.
 - A daemon's growth with each loss.

@@ -594,6 +594,26 @@ fn parted_ranks_can_use_shared_files_their_own_and_each_others_directories() {
 }
 
 #[test]
+fn a_change_on_glusterfs_leaves_a_doubt_once_the_ranks_of_a_computer_have_been_parted() {
+    if std::fs::File::open("/dev/fuse").is_err() {
+        return eprintln!("skipped: this user cannot mount FUSE");
+    }
+    let mount = format!(
+        "cc {} $(pkg-config --cflags --libs fuse3) -o client; for it in a b; do ssh $it ./client /mnt; done",
+        repository().join("tests/programs/like_gluster.c").display()
+    );
+    let assert_says = |steps: &str, commands, expected: &[&str]| {
+        assert_says_after(&mount, "-n 2 --host-list a:2", PLAIN, steps, commands, expected);
+    };
+    for writer in ["0:update:/mnt/f", "0:run:'echo 0 1<>/mnt/f'"] {
+        assert_says(&format!("*:wait:go {writer} 1:read:/mnt/f"), PART, &["/mnt/f on GlusterFS", "exit 1"]);
+    }
+    assert_says("*:wait:go *:read:/mnt/f 1:write:g", PART, &["exit 0"]);
+    let together = "stop; launch resume job -k 1 --host-list b:2; finish";
+    assert_says("*:wait:go 0:update:/mnt/f 1:read:/mnt/f", together, &["read 0", "exit 0"]);
+}
+
+#[test]
 fn a_log_to_which_parted_ranks_have_both_appended_leaves_a_doubt() {
     let steps = "*:wait:go 1:append:/mnt/log 0:append:/mnt/log";
     assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &["has ended without /mnt/log", "exit 1"]);

@@ -9,8 +9,8 @@ mod election;
 pub use aliases::with_aliases;
 pub(crate) use election::Election;
 
-use super::is_in_system;
 use super::own_disk::this_host;
+use super::{is_in_system, parted};
 use crate::lease;
 use crate::outage::insist;
 use crate::script::{is_a_file, named_file};
@@ -369,16 +369,20 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
     Ok(())
 }
 
-fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall) {
+fn note_changed_paths(board: &Board<BorrowedFd>, call: Syscall) {
+    let note = |path: &[u8], is_tree| {
+        unsynced::note(board, path, is_tree);
+        _ = counts(path) && parted::note_change(board, path);
+    };
     for place in call.places().filter(|_| crate::script::may_change(call)) {
         let path = match call.path(place.argument) {
             [] => path_of(place.directory),
             _ => named(call, place, false),
         };
         let kind = rustix::fs::lstat(&path[..]).map(|it| it.st_mode & S_IFMT);
-        unsynced::note(board, &path, matches!(call.op(), Op::Move { .. }) && kind == Ok(S_IFDIR));
+        note(&path, matches!(call.op(), Op::Move { .. }) && kind == Ok(S_IFDIR));
         if kind == Ok(S_IFLNK) {
-            unsynced::note(board, &named(call, place, true), false);
+            note(&named(call, place, true), false);
         }
     }
 }
@@ -387,7 +391,7 @@ fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall) {
 pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result<()> {
     match call.place().filter(|_| board.lists_own_disks()) {
         Some(place) => {
-            note_unsynced(board, call);
+            note_changed_paths(board, call);
             // This is not listed, and may open a later file that has the name and the number of one that is.
             if call.open_flags().is_some_and(|flags| flags & O_ACCMODE == O_RDWR) {
                 LISTED.iter().for_each(|it| it.store(0, Relaxed));
@@ -407,7 +411,11 @@ pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Re
     let digest =
         super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here(), writer));
     let may_be_own = |system| is_own_disk(system) || !is_shared(system) && viewer(board).may_be_own(&path);
-    if slot.load(Relaxed) != digest && counts(&path) && system_of(borrow(fd)).is_ok_and(may_be_own) {
+    let is_new = slot.load(Relaxed) != digest && counts(&path);
+    // That is asked again each time, since a rank that has left may not have arrived yet.
+    if is_new && parted::note_change(board, &path) {
+        return Ok(());
+    } else if is_new && system_of(borrow(fd)).is_ok_and(may_be_own) {
         unsynced::note(board, &path, false);
         append(board, cut, vec![(path, Change::Written)])?;
     }
