@@ -55,10 +55,33 @@ impl Connection {
         self.stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback())
     }
 
-    /// Has the kernel space this connection's packets out. It is only a hint.
-    pub fn limit_rate(&self, bytes_per_second: u64) {
+    /// Has the kernel space this connection's packets out, and take `ahead` bytes more than it has sent. It is only a hint.
+    pub fn limit_rate(&self, bytes_per_second: u64, ahead: u64) {
         let (socket, rate) = (SockRef::from(&self.stream), bytes_per_second.try_into().unwrap_or(UNLIMITED));
         let _ = set_option(&socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate);
-        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT);
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT.saturating_add(ahead.try_into().unwrap_or(u32::MAX)));
+    }
+
+    /// Asks for a buffer of this many bytes to send from, and says how large it is. The kernel no longer adjusts it.
+    pub fn widen(&self, bytes: u64) -> u64 {
+        let socket = SockRef::from(&self.stream);
+        // The kernel doubles the figure for its own records, which long writes hardly need.
+        let _ = socket.set_send_buffer_size(bytes as usize * 2 / 3);
+        socket.send_buffer_size().map_or(0, |size| size as u64 * 3 / 4)
+    }
+
+    /// The bytes that the kernel has received, and that have not been read.
+    pub fn unread(&self) -> u64 {
+        rustix::io::ioctl_fionread(&self.stream).unwrap_or(u64::MAX)
+    }
+
+    /// Sleeps while up to `bytes` arrive. Told that so many are awaited, the kernel makes room for them, and does not delay
+    /// its acknowledgements, which the sender would take for a queue.
+    pub fn let_gather(&self, bytes: u64, time: Duration) {
+        let await_bytes =
+            |bytes| set_option(&SockRef::from(&self.stream), libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes);
+        let _ = await_bytes(bytes.try_into().unwrap_or(libc::c_int::MAX));
+        std::thread::sleep(time);
+        let _ = await_bytes(1);
     }
 }

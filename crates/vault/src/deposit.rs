@@ -132,6 +132,7 @@ impl Store {
         let mut room = self.begin(id, shape, tails)?;
         room.digests.chunks(MOST_LISTED).for_each(|some| channel.queue(&Message::Has(some.to_vec())));
         channel.send(&Message::Ready { missing: room.plan.missing() })?;
+        channel.intake = Some(self.throttles.intake());
         let entries = self.pour(&mut Arriving::new(channel, shape), &room.digests, &mut room.own)?;
         let fill_tails =
             |(writer, length)| self.fill_tails(writer, &mut Arriving::new(channel, Shape::whole(length)));

@@ -4,6 +4,7 @@
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 #![deny(unsafe_code)]
 
+mod beats;
 mod block;
 mod block_writer;
 mod caching_engine;

@@ -7,6 +7,7 @@
 //!
 //! A block is a `Block` and then its bytes, bare, or else `Unchanged`. The called vault may say `Failed` in place of any message.
 
+use crate::beats::Intake;
 use crate::block::{Blocks, Digest, Head, Shape};
 use crate::calls::Calls;
 use crate::priority::Priority;
@@ -63,6 +64,7 @@ pub struct Channel {
     pub patience: Duration,
     /// For blocks that nobody is waiting for.
     pub throttle: Option<Throttle>,
+    pub intake: Option<Intake>,
     /// The bytes of the blocks that have been sent.
     pub sent: u64,
     /// Something is queued that should not wait for the next block.
@@ -76,6 +78,7 @@ impl Channel {
             connection,
             patience,
             throttle: None,
+            intake: None,
             sent: 0,
             is_behind: false,
         }
@@ -115,7 +118,10 @@ impl Channel {
     }
 
     /// Says whether the kernel has taken what was offered, by the end of `limit` at the latest.
-    pub fn drain(&mut self, limit: Duration) -> Result<bool, Failure> {
+    pub fn drain(&mut self, mut limit: Duration) -> Result<bool, Failure> {
+        if let Some(rest) = self.throttle.as_ref().and_then(Throttle::rest).filter(|_| self.is_behind) {
+            std::thread::sleep(rest.min(std::mem::take(&mut limit)));
+        }
         match if self.is_behind { self.connection.flush_timeout(limit) } else { Ok(()) } {
             Ok(()) => self.is_behind = false,
             Err(regrow_transport::Error::TimedOut) => {}
@@ -135,7 +141,12 @@ impl Channel {
         if self.receive()? == Message::Stored { Ok(()) } else { Err(Failure::Unexpected) }
     }
 
+    fn await_beat(&mut self, len: usize) {
+        self.intake.iter_mut().for_each(|intake| intake.prepare(&self.connection, len));
+    }
+
     fn receive_block(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
+        self.await_beat(place.len());
         self.connection.recv_bare(place, self.patience)?;
         if Head::of(place).checksum == head.checksum { Ok(()) } else { Err(Failure::Garbled) }
     }
@@ -194,6 +205,7 @@ impl Arriving<'_> {
 
     /// Gives `None` for a block that is unchanged.
     fn hear(&mut self) -> Result<Option<Head>, Failure> {
+        self.channel.await_beat(1);
         match self.channel.receive()? {
             Message::Block(head) if head.len <= self.shape.longest_block() => Ok(Some(head)),
             Message::Unchanged => Ok(None),

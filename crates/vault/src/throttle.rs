@@ -4,10 +4,12 @@
 //! share a limit, which falls when the round trips to any one machine lengthen, and otherwise creeps up. They share it
 //! because they share a link, and because a checkpoint's shares go at the pace of the slowest. See journal/movers.md.
 
-use regrow_beat::CALM_TICK;
+use crate::beats::{self, ALL_BUFFERS, BUFFER, Intake, SLACK};
+use regrow_beat::{CALM_TICK, until_next};
 use regrow_protocol::MachineId;
 use regrow_transport::{Connection, Route};
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -41,7 +43,26 @@ pub struct Throttles(Arc<Mutex<Limit>>);
 impl Throttles {
     pub fn join(&self, to: MachineId) -> Throttle {
         self.0.lock().unwrap().join();
-        Throttle { limit: Arc::clone(&self.0), to, acknowledged: 0, period: None, applied: None }
+        Throttle {
+            limit: Arc::clone(&self.0),
+            to,
+            acknowledged: 0,
+            period: None,
+            applied: None,
+            buffer: None,
+            beat: None,
+        }
+    }
+
+    /// For a deposit that is arriving. A link that limits what a machine sends is taken to limit what it receives.
+    pub fn intake(&self) -> Intake {
+        Intake::new(Arc::clone(&self.0.lock().unwrap().is_on_beats))
+    }
+
+    pub fn allow_beats(&self, are_allowed: bool) {
+        let mut limit = self.0.lock().unwrap();
+        limit.allows_beats = are_allowed;
+        limit.review_beats();
     }
 
     pub fn forget(&self, which: impl Fn(MachineId) -> bool) {
@@ -57,6 +78,9 @@ pub struct Throttle {
     /// The number of the last in which it sent.
     period: Option<u64>,
     applied: Option<u64>,
+    /// The size of its socket's, once it has moved on beats.
+    buffer: Option<u64>,
+    beat: Option<Duration>,
 }
 
 impl Throttle {
@@ -65,8 +89,21 @@ impl Throttle {
         let Some(route) = connection.route() else { return };
         let share = self.observe(Instant::now(), route);
         if self.applied.replace(share) != Some(share) {
-            connection.limit_rate(share);
+            let limit = self.limit.lock().unwrap();
+            let room = limit.is_on_beats.load(Relaxed).then(|| ALL_BUFFERS / u64::from(limit.streams));
+            drop(limit);
+            self.beat = room.and_then(|room| {
+                let buffer = *self.buffer.get_or_insert_with(|| connection.widen(BUFFER));
+                beats::longest(buffer.min(room), share as f64)
+            });
+            let ahead = self.beat.map_or(0.0, |beat| share as f64 * beat.as_secs_f64() * SLACK);
+            connection.limit_rate(share, ahead as u64);
         }
+    }
+
+    /// How long to sleep, in place of waiting for room in a socket that is full.
+    pub fn rest(&self) -> Option<Duration> {
+        self.beat.map(until_next)
     }
 
     fn observe(&mut self, now: Instant, Route { bytes_acknowledged, round_trip }: Route) -> u64 {
@@ -111,6 +148,8 @@ struct Limit {
     senders: u32,
     /// The shortest that the smoothed round trip to each machine has been. A new connection may never see an empty queue.
     least: HashMap<MachineId, Duration>,
+    allows_beats: bool,
+    is_on_beats: Arc<AtomicBool>,
     periods: u64,
     period: Option<Period>,
 }
@@ -145,6 +184,10 @@ impl Limit {
         self.streams += 1;
     }
 
+    fn review_beats(&self) {
+        self.is_on_beats.store(self.allows_beats && self.rate.is_some(), Relaxed);
+    }
+
     fn has_least_rate(&self) -> bool {
         self.rate.is_some_and(|rate| rate <= self.capacity * LEAST_SHARE)
     }
@@ -175,6 +218,7 @@ impl Limit {
             // A limit far above what is reached would take long to matter again.
             self.rate = Some(rate.clamp(self.capacity * LEAST_SHARE, self.capacity * (1.0 + FALL)));
         }
+        self.review_beats();
     }
 }
 

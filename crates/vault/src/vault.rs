@@ -156,6 +156,11 @@ impl Vault {
         Ok(Vault(inner))
     }
 
+    /// Whether deposits that a link limits are to move at the same moments as other machines'. That takes larger buffers.
+    pub fn allow_beats(&self, are_wanted: bool) {
+        self.0.store.throttles.allow_beats(are_wanted && !self.0.store.pool.is_frugal());
+    }
+
     /// From now on, `report` is told why the store can take no copy, and then `None` when it can again.
     pub fn watch_room(&self, report: impl Fn(Option<String>) + Send + 'static) -> io::Result<()> {
         let store = Arc::clone(&self.0.store);

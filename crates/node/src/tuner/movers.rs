@@ -1,4 +1,4 @@
-//! Keeps deposits off the ranks' cores, if the CPUs that are spare can get them done in time. See journal/movers.md.
+//! Keeps deposits off the ranks' cores, if the CPUs that are spare can get them done in time, and otherwise on beats. See journal/movers.md.
 
 use crate::binding::{Topology, spare};
 use crate::cores::on_this_computer;
@@ -49,5 +49,6 @@ impl Movers {
         let is_in_time = work * ranks as u32 <= interval / 2 * cpus.len() as u32;
         self.are_confined = !cpus.is_empty() && is_in_time && !is_awaited && now >= self.hurried_until;
         regrow_vault::confine_background(if self.are_confined { &cpus } else { &[] });
+        state.vault.allow_beats(!self.are_confined && !state.rank_processes.is_empty());
     }
 }
