@@ -17,10 +17,10 @@ use std::time::{Duration, Instant};
 const PERIOD: Duration = CALM_TICK;
 const ROUND_TRIPS_PER_PERIOD: u32 = 4;
 
-/// A round trip may be longer than the least by this, or by half.
-const TOLERATED: Duration = Duration::from_micros(150);
+/// A round trip may be longer than the least by this, or by a quarter.
+const TOLERATED: Duration = Duration::from_micros(60);
 /// So many times that delay, to most machines, shows a link that is full.
-const FULL: f64 = 3.0;
+const FULL: f64 = 6.0;
 /// A way may have become longer, so each checkpoint has to show most of the least round trip again.
 const AGING: f64 = 1.05;
 
@@ -30,7 +30,7 @@ const FALL: f64 = 0.15;
 
 /// Delay that is not our doing would drive the limit to nothing, and logs would fill. So it stays above
 /// this share of the link's capacity, which is first found with no limit.
-const LEAST_SHARE: f64 = 0.6;
+const LEAST_SHARE: f64 = 0.65;
 const UNLIMITED_PERIODS: u32 = 3;
 /// A link that is full even then, for so many periods, may have lost capacity to others. So what it gives is tried for as many,
 /// down to a share of the best yet, and is kept if that ends the delay.
@@ -112,7 +112,7 @@ impl Throttle {
         limit.end_period(now);
         let least = limit.least.entry(self.to).or_insert(round_trip);
         *least = round_trip.min(*least);
-        let delay = (round_trip - *least).div_duration_f64(TOLERATED.max(*least / 2));
+        let delay = (round_trip - *least).div_duration_f64(TOLERATED.max(*least / 4));
         let is_new = self.period.replace(limit.periods) != Some(limit.periods);
         let period = limit.period.get_or_insert_with(|| Period::new(now));
         period.bytes += bytes_acknowledged.saturating_sub(before);
@@ -196,6 +196,8 @@ impl Limit {
         let Some(period) = self.period.take_if(|period| now >= period.start + period.length) else { return };
         (self.periods, self.senders) = (self.periods + 1, period.senders);
         let achieved = period.bytes as f64 / (now - period.start).as_secs_f64();
+        // Acknowledgements are counted only as blocks are sent, so a period may be credited with the last one's.
+        let achieved = self.rate.map_or(achieved, |rate| achieved.min(rate));
         let mut delays = Vec::from_iter(period.delays.values().map(|(sum, count)| sum / count));
         delays.sort_by(f64::total_cmp);
         let (usual, worst) = (delays[(delays.len() - 1) / 2], delays[delays.len() - 1]);
