@@ -42,3 +42,23 @@ impl Priority {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn background_work_keeps_to_the_spare_cpus_and_what_a_recovery_waits_for_has_all() {
+        let all = sched_getaffinity(Some(getpid())).unwrap();
+        let first = (0..CpuSet::MAX_CPU).find(|&cpu| all.is_set(cpu)).unwrap();
+        let cpus = |priority: Priority| {
+            priority.apply();
+            sched_getaffinity(None).unwrap()
+        };
+        confine_background(&[first as u32]);
+        let (confined, normal) = (cpus(Priority::Background), cpus(Priority::Normal));
+        confine_background(&[]);
+        assert!(confined.count() == 1 && confined.is_set(first));
+        assert!(normal == all && cpus(Priority::Background) == all);
+    }
+}
