@@ -168,6 +168,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Start and exit](start-and-exit.md) | the kernel frees a store's blocks after the job; a resume after a stop waits only for leases that were given |
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
 | [Looking after a job](looking-after.md) | ranks describe only long waits, the console finds deadlocks, and it runs hooks and rehearsals |
+| [Bundles](bundles.md) | a failed rank's bundle is collected from the daemons as it dies, and replayed in read-only namespaces |
 | [Debuggers](debuggers.md) | the restore script runs as the kept program's loader, and a rank writes its own core file |
 | [Packaging](packaging.md) | one layout for the tarball, the wheel and Spack; what stands in a wheel for links |
 | [Dependencies](dependencies.md) | one version of each crate, under permissive licences; `protobuf` 2 stays, since only holders of the key reach it |

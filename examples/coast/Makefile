@@ -5,7 +5,7 @@ NF_CONFIG ?= nf-config
 OUT ?= .
 
 # Fusing a multiplication with an addition would make the answer depend on the processor.
-FFLAGS = -O2 -fopenmp -ffp-contract=off
+FFLAGS = -O2 -g -fopenmp -ffp-contract=off
 
 # Each file uses only those before it.
 MODULES = bay.f90 coupling.f90 subdomains.f90 halos.f90 shallow_water.f90 report.f90 history.f90

@@ -11,7 +11,7 @@ program coast
 
   integer, parameter :: reports_per_tide = 12, reports_per_map = 6
   integer :: tides = 2, cells = 384, threads = 1
-  character(4096) :: history_directory = '', until = '', writers = 'one'
+  character(4096) :: history_directory = '', until = '', weir = '', writers = 'one'
   integer :: rank, ranks, provided, reports, step, ierror
   type(ocean) :: sea
   type(archive) :: files
@@ -34,6 +34,7 @@ program coast
     if (mod(reports, reports_per_map) == 1) call print_map(sea)
     if (history_directory /= '') call add_record(files, sea)
     if (server >= 0) call send_record(reports, sea)
+    if (weir /= '') sea%has_weir = exists(weir)
     if (mod(reports, reports_per_tide) /= 0) cycle
     if (is_over(reports / reports_per_tide)) exit
   end do
@@ -47,9 +48,13 @@ contains
   logical function is_over(tides_done)
     integer, intent(in) :: tides_done
     is_over = tides_done == tides
-    if (until == '') return
-    if (rank == 0) inquire (file=until, exist=is_over)
-    call MPI_Bcast(is_over, 1, MPI_LOGICAL, 0, own_ranks, ierror)
+    if (until /= '') is_over = exists(until)
+  end function
+
+  logical function exists(path)
+    character(*), intent(in) :: path
+    if (rank == 0) inquire (file=path, exist=exists)
+    call MPI_Bcast(exists, 1, MPI_LOGICAL, 0, own_ranks, ierror)
   end function
 
   subroutine read_options()
@@ -66,6 +71,7 @@ contains
       case ('--history'); history_directory = text
       case ('--writers'); writers = text
       case ('--until'); until = text
+      case ('--weir'); weir = text
       case default; call stop_with_usage()
       end select
     end do
@@ -83,7 +89,7 @@ contains
   subroutine stop_with_usage()
     call say('usage: coast [--tides 2] [--cells 384 (along the bay)] [--threads 1 (per rank)]')
     call say('             [--history DIRECTORY (for netCDF files)] [--writers one|all (ranks that write them)]')
-    call say('             [--until FILE (instead of --tides)]')
+    call say('             [--until FILE (instead of --tides)] [--weir FILE (blow up once it appears)]')
     call MPI_Barrier(own_ranks, ierror)
     if (server >= 0) call MPI_Abort(MPI_COMM_WORLD, 2, ierror)
     call MPI_Finalize(ierror)

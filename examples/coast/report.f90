@@ -33,6 +33,7 @@ contains
         if (o%depth(i, j) > 0) own = max(own, [-o%eta(i, j), o%eta(i, j), speed_at(o, i, j)])
       end do
     end do
+    if (any(o%eta /= o%eta)) own = huge(own) ! max passes over a NaN
     call MPI_Allreduce(own, extremes, size(own), MPI_DOUBLE_PRECISION, MPI_MAX, own_ranks, ierror)
     write (line, '("hour ", f5.1, "   water level ", sp, f5.2, " to ", f5.2, ss, " m   fastest current ", f4.2, " m/s")') &
       o%step * o%dt / 3600, -extremes(1), extremes(2), extremes(3)

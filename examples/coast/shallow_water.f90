@@ -26,6 +26,7 @@ module shallow_water
     type(halo) :: halo
     integer :: step = 0, steps_per_tide
     real(dp) :: dt
+    logical :: has_weir = .false.
     real(dp), allocatable, dimension(:, :) :: depth, eta, u, v, next_eta, next_u, next_v
   end type
 
@@ -57,6 +58,7 @@ contains
     type(ocean), intent(inout) :: o
     o%step = o%step + 1
     call move_surface(o)
+    if (o%has_weir) call spill_over_weir(o)
     call exchange(o%halo, o%eta)
     call accelerate(o)
     call exchange(o%halo, o%u, o%v)
@@ -79,6 +81,20 @@ contains
       end do
     end do
     call swap(o%eta, o%next_eta)
+  end subroutine
+
+  ! A bug on purpose, for docs/replaying.md to find: nothing checks that the water is above the crest.
+  subroutine spill_over_weir(o)
+    type(ocean), intent(inout) :: o
+    real(dp), parameter :: crest = 4
+    real(dp) :: head
+    integer :: i, j
+
+    i = o%grid%nx / 4
+    j = o%grid%ny / 2
+    if (i < o%own%west .or. i > o%own%east .or. j < o%own%south .or. j > o%own%north) return
+    head = o%eta(i, j) - crest
+    o%eta(i, j) = o%eta(i, j) - o%dt / o%grid%dx * 1.7_dp * head * sqrt(head)
   end subroutine
 
   ! Momentum: water runs down the slope and turns to the right. Nothing flows through a shore.

@@ -8,6 +8,7 @@ mod between_legs;
 mod binding;
 mod blocks;
 mod builds;
+mod bundles;
 mod busy_scripts;
 mod carried_files;
 mod child_pipes;

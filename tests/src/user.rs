@@ -61,6 +61,13 @@ impl User {
         job
     }
 
+    /// The user's own `regrow`, in the home.
+    pub fn regrow(&self, args: &[&str]) -> Command {
+        let mut regrow = Command::new(self.home().join("bin/regrow"));
+        self.take_over(regrow.args(args), self.home());
+        regrow
+    }
+
     /// Runs `program` under MPICH in `directory`, and returns its stdout.
     pub fn run_under_mpich(&self, ranks: usize, program: &Program, directory: &Path) -> String {
         let _cores = crate::cores::Reservation::wait_for(ranks);

@@ -84,6 +84,8 @@ fn dispatch() -> Result<i32> {
             Command::Demo => demo::demo(),
             Command::Manual { directory } => manual::manual(&directory),
             Command::Drain(args) => drain::drain(&args),
+            Command::Bundle(args) => commands::bundle::bundle(&args),
+            Command::Replay(args) => commands::replay::replay(&args),
             Command::Kill(args) => kill::kill(&args),
             Command::Events(question) => events::events(&question),
         },

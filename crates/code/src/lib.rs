@@ -15,6 +15,7 @@
 //! | `mapped` | says which copy of a library a process has already |
 //! | `server`, `acceptors`, `client` | carry the questions of a rank's processes to their daemon |
 //! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
+//! | `debugger` | shows gdb the kept libraries |
 //! | `unwatched` | says which programs run without Regrow's library, and marks their computers |
 //!
 //! The loader still sees the original paths, so `$ORIGIN`, `dladdr` and the order of its search are as ever.
@@ -24,6 +25,7 @@ mod acceptors;
 mod aliases;
 mod bindings;
 mod client;
+mod debugger;
 mod form;
 #[expect(unsafe_code, reason = "holds machine code, and writes to the loader's memory")]
 pub mod loader;
@@ -39,6 +41,7 @@ pub mod unwatched;
 pub use aliases::{ALIASES, LIBRARY};
 pub use bindings::{is_cxx_bindings, is_network_library};
 pub use client::{Client, Launch};
+pub use debugger::lay_out_for_debugger;
 pub use form::{Alteration, Form, Interpreter, interpreter, is_go};
 pub use name::Name;
 pub use preload::Preload;

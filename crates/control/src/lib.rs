@@ -34,7 +34,7 @@ pub use event::{Event, What, explain_stop};
 pub use founding::first_voters;
 pub use message::{MAX_DATAGRAM, Output};
 pub use rules::{
-    Berth, Command, LEAST_ARCHIVES_KEPT, Ledger, MOST_FAULTS, Past, STOPPED, Silence, USUAL_CALM,
+    Berth, Command, LEAST_ARCHIVES_KEPT, Ledger, MOST_FAULTS, Past, STOPPED, Silence, USUAL_CALM, is_fault,
 };
 pub use view::{JobState, Standing, View};
 

@@ -98,6 +98,11 @@ pub struct Description {
     pub home: Option<PathBuf>,
     #[serde(default)]
     pub input: InputCheck,
+    #[serde(default)]
+    pub omits_bundles: bool,
+    /// The largest sender log that keeps what it has freed, for bundles. `None` if the daemons are to choose.
+    #[serde(default)]
+    pub bundle_memory: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +126,11 @@ pub struct EventHook {
 }
 
 impl Description {
+    /// Whether a rank that fails leaves one.
+    pub fn writes_bundles(&self) -> bool {
+        self.protection && !self.omits_bundles
+    }
+
     /// Each program with its ranks.
     pub fn program_ranks(&self) -> impl Iterator<Item = (&Program, Range<Rank>)> {
         self.programs.iter().scan(0, |next, program| {

@@ -29,6 +29,7 @@
 //!   was-archived       there has been one
 //!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
 //!   reads/             what ranks have read of large files since their checkpoints
+//!   bundles/           what `regrow replay` needs of each rank that has ended the job
 //!   tallies/           the names of the records that undo/ must have
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives
 //!   resume.lock        held by the `regrow resume` that is at work; later ones are in legs/

@@ -47,6 +47,8 @@ fn description() -> Description {
         log_memory: Some(1 << 30),
         copies: Default::default(),
         log_spill: 4 << 30,
+        omits_bundles: false,
+        bundle_memory: None,
         wait_for_machines: Duration::from_secs(300),
         failure_timeout: Duration::from_secs(3),
         protection: true,

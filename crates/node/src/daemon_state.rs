@@ -56,6 +56,7 @@ pub struct DaemonState {
     pub member: Member,
     pub vault: Vault,
     pub archivist: Archivist,
+    pub bundles: crate::bundle::Bundles,
     /// Set once the job could be resumed.
     pub fence: Option<Fence>,
     /// That of the latest lease which it has given.
@@ -131,7 +132,7 @@ impl DaemonState {
     }
 
     /// Those that the roster knows, if any.
-    fn holders(&self, holders: &[Holder]) -> Option<Vec<regrow_vault::Holder>> {
+    pub fn holders(&self, holders: &[Holder]) -> Option<Vec<regrow_vault::Holder>> {
         let place =
             |it: &Holder| Some(regrow_vault::Holder { place: self.place(it.machine)?, share: it.share });
         Some(Vec::from_iter(holders.iter().filter_map(place))).filter(|known| !known.is_empty())
@@ -352,7 +353,10 @@ impl RankProcesses for DaemonIo<'_> {
             registry: &state.registry,
             workers: &state.workers,
             now: state.clock.now(),
+            solo: None,
         };
+        let from = checkpoint.zip(fetched.as_ref()).map(|(id, fetched)| (id.number, &fetched.manifest));
+        state.bundles.history(incarnation_id.rank).note_start(from, spawn_config.now);
         match RankProcess::start(&spawn_config, incarnation_id, fetched.as_ref(), receipts) {
             Ok(rank_process) => {
                 tracing::debug!("starts {incarnation_id:?} from {checkpoint:?}");
@@ -419,6 +423,7 @@ impl RankProcesses for DaemonIo<'_> {
     }
 
     fn note_durable(&mut self, rank: Rank, covered_receipts: u64) {
+        self.state.bundles.history(rank).note_durable(covered_receipts);
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.board.note_checkpoint();
             rank_process.stored_lens = [rank_process.stored_lens[1], rank_process.image_len];
@@ -445,6 +450,7 @@ impl Vaults for DaemonIo<'_> {
             manifest.bytes()
         );
         let (now, patience) = (self.state.clock.now(), self.state.job.disk_timeout());
+        self.state.bundles.note_capture(id, manifest, now);
         if let Some(rank_process) = self.rank_process(id.rank) {
             rank_process.gauges.note_capture(now);
             rank_process.note_captured_signals();
@@ -485,6 +491,7 @@ impl Vaults for DaemonIo<'_> {
         if let Some(RankProcess { pinned: Some(pinned), .. }) = state.rank_processes.get(&id.checkpoint.rank)
             && let Some(place) = state.place(to)
         {
+            state.bundles.history(id.checkpoint.rank).note_copy(id, to);
             state.vault.deposit(id, pinned.clone(), place);
         }
     }

@@ -13,6 +13,7 @@
 //! | stops | finds ranks that are stopped |
 //! | pace | measures how fast this machine is, and looks at its mounts |
 //! | leftovers | waits for what a rank has left running at its exit |
+//! | bundle | collects a failed rank's bundle, or answers whoever does |
 //! | watchdog | ends the daemon if the event loop is stuck |
 #![deny(unsafe_code)]
 
@@ -20,6 +21,7 @@ mod abandoned_stores;
 mod archivist;
 mod binding;
 mod blocking;
+pub mod bundle;
 mod checkpoint;
 mod clients;
 mod clock;
@@ -72,6 +74,8 @@ mod rank_variables;
 #[expect(unsafe_code, reason = "sets a kernel timer")]
 mod rehearsal;
 mod relay;
+#[expect(clippy::disallowed_methods, reason = "runs in a command other than the daemon")]
+pub mod replay;
 #[expect(unsafe_code, reason = "locks memory")]
 mod resident;
 mod rings;

@@ -78,8 +78,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     }
     let code = match parting {
         Parting::Ended(end) => {
+            let (are_written, deadline) = crate::bundle::see_written(&mut event_loop);
             linger(&mut event_loop, &end)?;
             let code = write_exit_record(&mut event_loop, end, true, &signal)?;
+            serve_until(&mut event_loop, deadline, &signal, are_written)?;
             relay_for_others(&mut event_loop, &signal)?;
             Some(code)
         }

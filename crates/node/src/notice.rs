@@ -24,7 +24,11 @@ pub enum Notice {
     Store(Option<String>),
     ViewChanged,
     Archive(Done),
+    /// Something that only the event loop can do, and that takes no time.
+    Errand(Errand),
 }
+
+type Errand = Box<dyn FnOnce(&mut crate::event_loop::EventLoop, regrow_protocol::Time) + Send>;
 
 impl Notice {
     /// Runs on the vault's thread that had the event.

@@ -145,10 +145,12 @@ pub fn start(
         notify_of_archive(Notice::Archive(done))
     })?;
 
-    let (control, bulk) = (member.clone(), vault.clone());
+    let bundles = crate::bundle::Bundles::default();
+    let (control, bulk, waiters) = (member.clone(), vault.clone(), bundles.waiters.clone());
     let serving =
         listener.serve(credentials.clone(), move |connection: Connection| match connection.channel() {
             Channel::Control => control.adopt(connection),
+            Channel::Bundle => crate::bundle::serve(connection, waiters.clone(), notify.clone()),
             Channel::Bulk => bulk.adopt(connection),
             Channel::Data | Channel::Client | Channel::Lane => notify(Notice::Accepted(Box::new(connection))),
         })?;
@@ -204,6 +206,7 @@ pub fn start(
             member,
             vault,
             archivist,
+            bundles,
             fence: None,
             leases_end: Default::default(),
             roster: Arc::default(),

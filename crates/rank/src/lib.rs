@@ -19,6 +19,7 @@ mod owner_lock;
 mod program_buffer;
 mod recorder;
 mod runtime;
+mod solo;
 mod stack;
 mod start;
 

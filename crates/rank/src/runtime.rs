@@ -610,7 +610,10 @@ impl Runtime {
             // Its times are another machine's.
             self.hold_out = HoldOut::default();
             self.begin_incarnation(true);
-            self.session(|session| session.lose_script());
+            // What is left of its script is no part of a replay.
+            if !crate::solo::is_solo() {
+                self.session(|session| session.lose_script());
+            }
             self.join();
         }
         thread_notes::release();
@@ -629,6 +632,7 @@ impl Runtime {
             thread_notes::inherit(&receipts);
             self.signals.inherit(&receipts, &mut self.link);
             resume(&mut self.engine, &mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
+            crate::solo::meet_debugger();
         }
     }
 

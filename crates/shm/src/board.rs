@@ -4,8 +4,10 @@
 //! mapping it, a word at a time.
 
 mod companions;
+mod solo;
 
 pub use companions::{Life, MOST_MEMBERS, Member, doubt_of_leftover, is_plain_output};
+pub use solo::Solo;
 
 use crate::{FirstIds, Home, fd};
 use rustix::fs::{Mode, OFlags};
@@ -97,6 +99,8 @@ struct Layout {
     cpu_limit: u32,
     script_alarm: u64,
     awaits_other_ranks: u32,
+    solo: u32,
+    solo_claims: [u8; LONGEST_PATH],
 }
 
 macro_rules! at {

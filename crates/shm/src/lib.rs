@@ -43,7 +43,7 @@ mod wake_socket;
 
 pub use board::{
     Board, CODE_SERVER_AT, FENCE_KINDS, Glance, Life, MOST_FORMER_IDS, MOST_MEMBERS, Member,
-    PASSING_FENCE_KINDS, WRITES_MADE_AT, Want, doubt_of_leftover, host_of, is_plain_output, start_of,
+    PASSING_FENCE_KINDS, Solo, WRITES_MADE_AT, Want, doubt_of_leftover, host_of, is_plain_output, start_of,
 };
 pub use carrying::marks::create as create_marks;
 pub use carrying::reader::RingReader;

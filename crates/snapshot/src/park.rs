@@ -249,6 +249,7 @@ extern "C" fn handle(signal: i32, info: &libc::siginfo_t, frame: &mut libc::ucon
         park();
         owners::adopt_awaited(frame);
         waits::report_parking(frame);
+        crate::traps::apply_to(frame);
     }
 }
 

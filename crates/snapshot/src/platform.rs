@@ -12,8 +12,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Machines with the same value can restore each other's images, and compute the same bits.
 pub fn platform() -> u64 {
-    let platform = Platform::get();
-    xxh3_64(&postcard::to_stdvec(&platform).expect("numbers can be encoded"))
+    xxh3_64(&describe_platform())
+}
+
+/// For [`difference_from`], on another machine.
+pub fn describe_platform() -> Vec<u8> {
+    postcard::to_stdvec(&Platform::get()).expect("numbers can be encoded")
+}
+
+/// Says how this machine differs from the one that has been described, if it does.
+pub fn difference_from(described: &[u8]) -> Option<String> {
+    Platform::get().difference_from(&postcard::from_bytes(described).ok()?)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -76,16 +76,18 @@ pub enum Channel {
     Client,
     /// Made by two daemons for their ranks, which use the socket by themselves after one frame each way.
     Lane,
+    /// What it takes to replay a rank alone.
+    Bundle,
 }
 
 impl Channel {
-    pub(crate) const ALL: [Channel; 5] =
-        [Channel::Data, Channel::Control, Channel::Bulk, Channel::Client, Channel::Lane];
+    pub(crate) const ALL: [Channel; 6] =
+        [Channel::Data, Channel::Control, Channel::Bulk, Channel::Client, Channel::Lane, Channel::Bundle];
 
     /// The longest frame on this channel. A whole roster or status report must fit in one.
     pub const fn max_frame(self) -> usize {
         match self {
-            Channel::Data | Channel::Bulk | Channel::Lane => MAX_FRAME,
+            Channel::Data | Channel::Bulk | Channel::Lane | Channel::Bundle => MAX_FRAME,
             Channel::Control | Channel::Client => 32 << 20,
         }
     }

@@ -65,7 +65,7 @@ pub(crate) fn tune(socket: &impl AsFd, channel: Channel) -> io::Result<()> {
     let patience = Duration::from_secs(match channel {
         Channel::Data | Channel::Control | Channel::Lane => 6,
         Channel::Client => 15,
-        Channel::Bulk => 60,
+        Channel::Bulk | Channel::Bundle => 60,
     });
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;

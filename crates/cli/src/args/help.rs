@@ -66,6 +66,13 @@ const EXAMPLES: &[(&str, &[Example])] = &[
         ("Two machines at once", "regrow kill tide --machine n04,n11"),
         ("A rack loses its power", "regrow kill tide --rack r3 --silent"),
     ]),
+    ("bundle", &[("Two ranks that seem to hang", "regrow bundle tide --rank 17,18 --output hang")]),
+    ("replay", &[
+        ("See that the rank fails again", "regrow replay tide/bundles/1207"),
+        ("Find the line that made the first NaN", "regrow replay tide/bundles/1207 --trap-nan"),
+        ("Set breakpoints and watchpoints", "regrow replay tide/bundles/1207 --gdb"),
+        ("Ask who sent a value", "regrow replay tide/bundles/1207 --find 1e30"),
+    ]),
     ("doctor", &[
         ("Exits with 1 if anything is fatal", "regrow doctor -n 4096 --hosts hosts.txt --store /scratch/tide -- ./model"),
         ("In a Slurm allocation, for ranks of a known size", "regrow doctor --spares 2 --rank-memory 256MiB -- ./model"),
@@ -109,7 +116,7 @@ fn describe_job(arg: Arg) -> Arg {
 
 fn hint(arg: Arg) -> Arg {
     match arg.get_id().as_str() {
-        "job" | "store" | "cwd" => arg.value_hint(ValueHint::DirPath),
+        "job" | "store" | "cwd" | "bundle" => arg.value_hint(ValueHint::DirPath),
         _ => arg,
     }
 }

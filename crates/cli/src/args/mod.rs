@@ -1,6 +1,7 @@
 //! The command line of `regrow`.
 
 pub mod binding;
+pub mod bundles;
 pub mod dialects;
 pub mod help;
 pub mod programs;
@@ -78,6 +79,10 @@ pub enum Command {
     Drain(DrainArgs),
     /// Make ranks, machines or racks fail, to rehearse a recovery
     Kill(KillArgs),
+    /// Save what it takes to replay ranks of a running job alone. It restarts none
+    Bundle(bundles::BundleArgs),
+    /// Run one rank alone from its bundle, with no job, and exit with its code. It changes no file
+    Replay(bundles::ReplayArgs),
     /// Check a program and its machines before running it. It takes the options of `run`
     Doctor(DoctorArgs),
     /// Print the script that makes a shell complete these commands
@@ -331,6 +336,14 @@ pub struct JobOptions {
     /// The most sender log that one rank spills to disk [default: 4 times --log-memory, or 4GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub log_spill: Option<u64>,
+    /// `off` leaves nothing for `regrow replay` in JOB/bundles when a rank ends the job
+    #[arg(long, default_value = "on", action = ArgAction::Set,
+          value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
+    pub bundles: bool,
+    /// A sender log no larger than this keeps one more interval, so that bundles reach further back
+    /// [default: a quarter of the log's budget, up to 256MiB]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub bundle_memory: Option<u64>,
     /// How long to wait for silent machines that hold the only copies, before halting
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = duration)]
     pub wait_for_machines: Duration,

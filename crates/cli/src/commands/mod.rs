@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod attach;
+pub mod bundle;
 pub mod compiler;
 pub mod demo;
 pub mod doctor;
@@ -15,6 +16,7 @@ pub mod mpiexec;
 pub mod node;
 mod node_log;
 mod node_restart;
+pub mod replay;
 pub mod report;
 pub mod resume;
 pub mod run;

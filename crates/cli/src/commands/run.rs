@@ -25,6 +25,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     };
     let mut description = describe::describe(options, &programs, id, &describe::absolute(&path)?)?;
     description.has_launcher = true;
+    description.omits_bundles |= is_throwaway;
     checks::system_if_used(&description)?;
     binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
     checks::ports(&description)?;

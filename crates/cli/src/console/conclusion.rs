@@ -3,7 +3,7 @@
 use super::collector::Collector;
 use super::{Console, Ending};
 use crate::signals::Signals;
-use crate::words::{INCOMPLETE, lateness, say, way_on};
+use crate::words::{INCOMPLETE, bundles, lateness, say, way_on};
 use regrow_control::View;
 use regrow_job::ExitRecord;
 use regrow_protocol::roster::End;
@@ -37,8 +37,11 @@ impl Console {
         let decided = last.as_ref().and_then(|last| ended(&last.view)).or_else(|| ended(self.view()));
         let is_stopped = decided.as_ref().is_some_and(|roster| roster.is_stopped());
         let report = way_on::after(&end, is_stopped, &self.job);
-        let report = if end.halted { format!("halted: {report}") } else { report };
-        let mut last_words = self.summary(last.as_ref(), &end);
+        let mut report = if end.halted { format!("halted: {report}") } else { report };
+        self.await_bundles(signals);
+        let view = last.as_ref().map(|last| &last.view).filter(|it| it.roster.end.is_some());
+        let of_bundles = bundles::tell(&mut report, view.unwrap_or(self.view()), &self.job);
+        let mut last_words = [self.summary(last.as_ref(), &end), of_bundles].concat();
         last_words.extend(Some(report).filter(|report| !report.is_empty()));
         // The printer can vouch only for the streams whose ends are known.
         let is_in_doubt = code == 0
@@ -97,6 +100,14 @@ impl Console {
             }
         }
         if is_in_doubt { INCOMPLETE } else { code }
+    }
+
+    /// The daemons write those as the job ends. A signal ends the wait.
+    pub fn await_bundles(&self, signals: Option<&Signals>) {
+        if regrow_node::bundle::culprit(self.view()).is_some() {
+            regrow_node::bundle::Shelf::of(&self.job)
+                .await_writers(|| signals.and_then(Signals::take).is_some());
+        }
     }
 
     /// A signal ends the wait, and so does `--wait-for-machines`.

@@ -131,6 +131,8 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         rehearses: options.rehearse,
         log_memory: options.log_memory,
         log_spill: options.log_spill.unwrap_or(4 * options.log_memory.unwrap_or(FIRST_LOG_BUDGET)),
+        omits_bundles: !options.bundles,
+        bundle_memory: options.bundle_memory,
         wait_for_machines: options.wait_for_machines,
         failure_timeout: options.failure_timeout,
         protection: options.protection,

@@ -67,6 +67,7 @@ pub fn launch(
     console.hang_up();
     if ending.committed {
         daemons.see_off(&console.view().roster);
+        console.await_bundles(Some(signals));
     }
     // Daemons that have no quorum halt by themselves. Those that have one are running a healthy job.
     if ending.is_from_silence

@@ -1,5 +1,6 @@
 //! Regrow's own lines. They go to stderr, because stdout belongs to the program.
 
+pub mod bundles;
 pub mod event_json;
 pub mod imbalance;
 pub mod lateness;

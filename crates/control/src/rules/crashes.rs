@@ -21,6 +21,10 @@ pub const MOST_FAULTS: u32 = 3;
 /// More than a replay is likely to take before it comes to where its predecessor died.
 const SEVERAL_CHECKPOINTS: u64 = 3;
 
+pub fn is_fault(signal: i32) -> bool {
+    FAULTS.iter().any(|&(fault, _)| fault == signal)
+}
+
 /// A rank's deaths since it last got further.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Crashes {
@@ -62,9 +66,8 @@ impl Crashes {
         if progress > self.furthest || self.counts.is_empty() {
             *self = Crashes { furthest: progress, since_ms: unix_ms, counts: BTreeMap::new(), ..*self };
         }
-        let is_fault = FAULTS.iter().any(|&(fault, _)| fault == signal);
         let is_same_point = circumstance == Circumstance::Running && progress == self.furthest;
-        let cause = match (is_fault, is_same_point) {
+        let cause = match (is_fault(signal), is_same_point) {
             // How far a rank gets with too little memory depends on what else runs on its machine.
             _ if circumstance == Circumstance::OutOfMemory => Cause::Memory,
             (true, true) => Cause::Fault,

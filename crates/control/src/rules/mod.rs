@@ -42,7 +42,7 @@ use sweeps::Sweeps;
 
 pub use archives::{LEAST_ARCHIVES_KEPT, Past, STOPPED};
 pub use balancing::USUAL_CALM;
-pub use crashes::MOST_FAULTS;
+pub use crashes::{MOST_FAULTS, is_fault};
 pub(crate) use links::REVIEW_EVERY;
 pub(crate) use places::evenly_spaced_first;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list, name_ranks};

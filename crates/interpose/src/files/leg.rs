@@ -95,7 +95,7 @@ impl Session<'_> {
         let (mut last, mut fates) = (Log::of_children(last), Fates::new());
         last.rank = self.outside.files.claims.rank;
         self.outside.files.leg.is_new = false;
-        if last.directory != board.claims() {
+        if last.directory != board.solo().map_or_else(|| board.claims(), |solo| solo.claims) {
             fates = self.enter_leg(&board, &mut last);
         } else {
             self.forget_deleted();

@@ -91,6 +91,9 @@ pub unsafe extern "C" fn entry() {
         ".cfi_offset rbp, -16",
         ".cfi_offset rip, -8",
         "movzx r11d, al",
+        // A debugger's traps may have been set meanwhile. This is where the MXCSR was saved.
+        "mov edx, [rip + {kept_masks}]",
+        "and [rsp + 24], edx",
         "xor edx, edx",
         "mov eax, {state}",
         "xrstor64 [rsp]",
@@ -153,6 +156,7 @@ pub unsafe extern "C" fn entry() {
         futex = const libc::SYS_futex,
         frames = const FRAME_ROOM,
         room = const VECTOR_ROOM,
+        kept_masks = sym regrow_snapshot::KEPT_MASKS,
         state = const VECTOR_STATE,
         starts_child = const STARTS_CHILD,
         moves_stack = const MOVES_STACK,

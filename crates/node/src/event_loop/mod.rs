@@ -139,6 +139,7 @@ impl EventLoop {
                 .for_each(|it| self.state.member.propose(it));
         }
         self.read_gauges(now);
+        self.tick_bundles(now);
         self.tuner.tick(&mut self.machine, &mut self.state, &self.view, now);
         self.state.stops.tick(
             now,
@@ -333,6 +334,16 @@ impl EventLoop {
         }
     }
 
+    /// Passes on all that the rank has done so far, if it may be.
+    pub fn attend_rank(&mut self, rank: Rank, now: Time) {
+        if let Some(rank_process) = self.state.rank_processes.get_mut(&rank)
+            && !self.machine.is_congested(rank)
+        {
+            rank_process.attend(now, &mut self.news, &self.state.registry);
+            self.pass_on_news(rank, now);
+        }
+    }
+
     fn read_gauges(&mut self, now: Time) {
         let is_recovering = self.view.state == JobState::Recovering || !self.view.suspects.is_empty();
         for status in self.machine.statuses() {
@@ -393,6 +404,8 @@ impl EventLoop {
             }
         }
         self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
+        let fate = self.news.fate.take();
+        self.follow_for_bundles(rank, fate, now);
     }
 
     /// Hands over what this machine has sent to itself. Says whether there was anything.

@@ -13,6 +13,14 @@ use regrow_transport::Channel;
 
 impl EventLoop {
     pub(super) fn handle_notice(&mut self, notice: Notice, now: Time) {
+        // A bundle may ask for a copy that has gone, which says nothing of links.
+        let notice = match notice {
+            Notice::Fetch { id, from, outcome } => match self.state.bundles.claim(id, outcome) {
+                Some(outcome) => Notice::Fetch { id, from, outcome },
+                None => return,
+            },
+            other => other,
+        };
         if let Notice::Vault(VaultEvent::DepositFailed { to: peer, .. })
         | Notice::Fetch { from: Some(peer), outcome: Err(_), .. } = notice
         {
@@ -54,6 +62,7 @@ impl EventLoop {
                 self.store_report.note(trouble);
                 self.report_store();
             }
+            Notice::Errand(errand) => errand(self, now),
             Notice::ViewChanged => self.handle_view(now),
         }
     }

@@ -6,6 +6,7 @@
 mod budget;
 mod kept;
 mod page;
+mod past;
 mod reading;
 mod scrub;
 mod spill;
@@ -17,6 +18,7 @@ mod watermark;
 pub use budget::Budget;
 pub use kept::KeptLog;
 pub use page::{Block, Extents, LargeFile, Lent, Page, Part, Place};
+pub use past::Past;
 pub use spill::Spiller;
 
 use crate::blocking::Workers;
@@ -101,6 +103,7 @@ pub struct Log {
     has_used_disk: bool,
     reader: Reader,
     scrubber: Scrubber,
+    pub past: Past,
 }
 
 impl Log {
@@ -142,11 +145,25 @@ impl Log {
             has_used_disk: false,
             reader: Reader::new(workers.clone()),
             scrubber: Scrubber::new(workers.clone()),
+            past: Past::new(Some(0)),
         }
     }
 
     pub fn stream(&self, to: Destination) -> Option<&Extents> {
         self.streams.get(&to).map(|stream| &stream.extents)
+    }
+
+    /// All that it has of the stream to a rank, freed or not.
+    pub fn recall(&self, to: Rank) -> Extents {
+        self.stream(Destination::Rank(to)).map_or(Extents::starting_at(ORIGIN), |it| self.past.before(to, it))
+    }
+
+    pub fn recall_all(&self) -> BTreeMap<Rank, Extents> {
+        let ranks = self
+            .streams
+            .keys()
+            .filter_map(|&to| if let Destination::Rank(to) = to { Some(to) } else { None });
+        ranks.map(|to| (to, self.recall(to))).collect()
     }
 
     pub fn origin(&self, to: Rank) -> u64 {
@@ -245,10 +262,10 @@ impl Log {
         self.has_plenty = false;
     }
 
-    /// The bytes in memory and on disk.
+    /// The bytes in memory and on disk, apart from its past, which gives way whenever room is wanted.
     pub fn usage(&self) -> (u64, u64) {
         let in_use = self.pages - self.ready.len() - self.pool.free.lock().unwrap().len();
-        (in_use as u64 * u64::from(self.page_size), self.spill.bytes())
+        ((in_use as u64 * u64::from(self.page_size)).saturating_sub(self.past.size()), self.spill.bytes())
     }
 
     /// Starts the streams with the tails from a checkpoint.
@@ -291,6 +308,7 @@ impl Log {
 
     /// The rank has been captured, and will add nothing to the pages that it had begun.
     pub fn close_pages(&mut self) {
+        self.past.note_capture();
         self.cutter = Cutter::new(self.page_size);
         self.streams.values_mut().for_each(|stream| stream.run = Run::default());
         let closed = std::mem::take(&mut self.filling).into_values();
@@ -318,6 +336,9 @@ impl Log {
 
     pub fn free(&mut self, to: Destination, end: u64) {
         let extents = &mut self.streams.get_mut(&to).expect("what is freed was written").extents;
+        if let Destination::Rank(to) = to {
+            self.past.keep(to, extents, end, self.backlog, self.budget.bytes);
+        }
         let before = extents.size();
         extents.free_before(end);
         let freed = before - extents.size();
@@ -368,6 +389,11 @@ impl Log {
         let is_high = self.watermark.is_passed_by(self.backlog);
         if self.ready.len() >= wanted && (is_small || is_easy && budget <= self.budget.bytes) {
             return Pressure::None;
+        }
+        if self.past.size() > 0
+            && (budget > self.budget.bytes || self.pool.free.lock().unwrap().len() < wanted + self.pages / 4)
+        {
+            self.past.clear();
         }
         link.set_log_pages(self.pages as u32);
         let received = received();

@@ -2,6 +2,7 @@
 
 use super::passing_fence::PassingFence;
 use super::{Phase, RankProcess};
+use crate::bundle::Fate;
 use crate::process::{Death, Process};
 use crate::tokens;
 use mio::Registry;
@@ -21,6 +22,8 @@ static IS_OWN_DISK_IN_USE: AtomicBool = AtomicBool::new(false);
 pub struct News {
     pub events: Vec<RankEvent>,
     pub proposals: Vec<Proposal>,
+    /// Set if its program has just brought it to an end.
+    pub fate: Option<Fate>,
 }
 
 /// The line with which the dynamic loader gives up for an error of a file server. It has words for only one of those,
@@ -373,6 +376,7 @@ impl RankProcess {
                     incarnation_id.rank
                 );
                 let progress = self.link.progress();
+                news.fate = regrow_control::is_fault(signal).then_some(Fate::Crashed(signal));
                 super::deaths::note(incarnation_id.rank, progress);
                 return news.proposals.push(Proposal::Crashed {
                     incarnation_id,
@@ -402,6 +406,7 @@ impl RankProcess {
                 Exit::Orderly(code)
             }
         };
+        news.fate = Some(Fate::Ended(exit));
         self.push_after_misses(RankEvent::Exited(exit), self.link.missed(), news);
     }
 }

@@ -31,7 +31,7 @@ use crate::gauges::Gauges;
 use crate::held_time::HeldTime;
 use crate::lanes::ends::Ends;
 use crate::left_output::LeftOutput;
-use crate::log::{Budget, Log, Spiller};
+use crate::log::{Budget, Log, Past, Spiller};
 use crate::memfd::private_memory;
 use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
@@ -89,6 +89,8 @@ pub struct SpawnConfig<'a> {
     pub registry: &'a Arc<Registry>,
     pub workers: &'a Workers,
     pub now: Time,
+    /// Set by `regrow replay`.
+    pub solo: Option<regrow_shm::Solo>,
 }
 
 pub struct RankProcess {
@@ -201,6 +203,7 @@ impl RankProcess {
         let (link, link_files) = DaemonEnd::create(&setup)?;
         let mut log =
             Log::new(&setup, &link, budget, spawn_config.store.into(), job.log_spill, spawn_config.workers);
+        log.past = Past::new(if job.writes_bundles() { job.bundle_memory } else { Some(0) });
         checkpoint.into_iter().for_each(|checkpoint| log.inherit(checkpoint));
 
         let staging = Staging::new(
@@ -217,6 +220,7 @@ impl RankProcess {
         board.set_paths(&spawn_config.job.claims(), spawn_config.undo, &spawn_config.launcher.executable);
         board.set_job(spawn_config.job.description().id, spawn_config.job.key_digest());
         board.set_code_server(&regrow_code::address());
+        spawn_config.solo.iter().for_each(|solo| board.set_solo(solo));
         board.set_rank(incarnation_id.rank);
         board.set_incarnation(incarnation_id.incarnation);
         board.set_wants_core(deaths::may_next_be_last(incarnation_id.rank));

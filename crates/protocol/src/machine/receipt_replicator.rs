@@ -6,6 +6,8 @@
 //! Carried receipts wait for the next tick, unless something is held up by them. Ahead of each batch goes what the
 //! logger lacks of the unsafe end of the rank's [`Ring`], so the same k answers make that safe.
 
+mod reading;
+
 use super::checkpoint_replicator::DurableCheckpoint;
 use super::insertions::Insertions;
 use super::parcel;

@@ -13,6 +13,7 @@ mod moving;
 mod output;
 mod overflowing;
 mod patience;
+mod recollecting;
 mod repairing;
 mod withholding;
 
