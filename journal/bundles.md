@@ -27,7 +27,8 @@ To reach back T at every moment, with a checkpoint every T, takes the messages o
 | Trim logs one checkpoint late | 2T + D for every job, which doubles them. Rejected |
 | Spill the freed bytes to the store | Writes all traffic once more, 38 MB/s for each rank of the main job. Not built |
 | Make the messages again, by replaying the whole job from its earlier checkpoints | It costs nothing until a failure. But a halo crosses the whole job within an interval, so it needs every rank in a sandbox. Not built |
-| **Leave freed bytes in their pages until the next capture, if the log is small** | Chosen. It copies nothing, holds 2T at most, and stays within the budget. A large log keeps nothing, and its bundle says so |
+| Leave freed bytes in their pages until the next capture, if the log is under 256 MiB | The first version. It doubled the main job's logs at an interval of a few seconds, and gave larger ones nothing |
+| **The same for any log, until that would raise its peak by a half** (32 MiB at least, 256 MiB at most) | Chosen. It copies nothing, and stays within the budget. A small log reaches back T, and a larger one T/2 + 3D/2, or less beyond 512 MiB. The bundle says when it is short |
 
 The earlier checkpoint costs no room. A vault already kept a superseded file for the next deposit to write over, and now lets it be fetched until then. By then the later checkpoint is a whole interval old.
 

@@ -21,7 +21,7 @@ impl Said {
         let output = output_of(command);
         let [stdout, stderr] =
             [output.stdout, output.stderr].map(|it| String::from_utf8_lossy(&it).into_owned());
-        Said { code: output.status.code().unwrap(), all: format!("{stdout}{stderr}"), stdout }
+        Said { code: output.status.code().unwrap_or(-1), all: format!("{stdout}{stderr}"), stdout }
     }
 
     #[track_caller]

@@ -100,7 +100,7 @@ pub struct Description {
     pub input: InputCheck,
     #[serde(default)]
     pub omits_bundles: bool,
-    /// The largest sender log that keeps what it has freed, for bundles. `None` if the daemons are to choose.
+    /// By how much a sender log's peak may rise for the sake of bundles. `None` if the daemons are to choose.
     #[serde(default)]
     pub bundle_memory: Option<u64>,
 }

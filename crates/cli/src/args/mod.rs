@@ -340,8 +340,8 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub bundles: bool,
-    /// A sender log no larger than this keeps one more interval, so that bundles reach further back
-    /// [default: a quarter of the log's budget, up to 256MiB]
+    /// How much more memory a sender log may take, so that bundles reach further back
+    /// [default: half of its peak, from 32MiB to 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub bundle_memory: Option<u64>,
     /// How long to wait for silent machines that hold the only copies, before halting

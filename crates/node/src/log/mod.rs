@@ -337,7 +337,8 @@ impl Log {
     pub fn free(&mut self, to: Destination, end: u64) {
         let extents = &mut self.streams.get_mut(&to).expect("what is freed was written").extents;
         if let Destination::Rank(to) = to {
-            self.past.keep(to, extents, end, self.backlog, self.budget.bytes);
+            self.past.note_backlog(self.backlog);
+            self.past.keep(to, extents, end);
         }
         let before = extents.size();
         extents.free_before(end);
@@ -384,6 +385,7 @@ impl Log {
         let wanted = READY.min(self.pages.min(unreceived_pages) / 16).max(1);
         let budget = self.pages as u64 * u64::from(self.page_size);
         self.budget.note_backlog(self.backlog);
+        self.past.note_backlog(self.backlog);
         let is_small = self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2);
         let is_easy = self.has_plenty && self.backlog <= budget / 2 && self.output < OUTPUT_IN_MEMORY;
         let is_high = self.watermark.is_passed_by(self.backlog);
