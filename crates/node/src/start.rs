@@ -112,7 +112,7 @@ pub fn start(
         crate::blocking::spawn("old-stores", move |it| crate::abandoned_stores::clear_beside(&stores, it))?;
     }
     if description.protection {
-        let part = crate::tuner::available_memory() / description.hosts.len() as u64;
+        let part = crate::tuner::Available::find().own(|bytes| bytes / description.hosts.len() as u64);
         crate::tuner::allow_as_spare(part, 1, description, &vault);
         let (notify, place) = (notify.clone(), store.display().to_string());
         vault.watch_room(move |trouble| notify(Notice::Store(trouble.map(|it| format!("{place}: {it}")))))?;

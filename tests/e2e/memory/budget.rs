@@ -132,3 +132,37 @@ fn memory_that_is_too_little_for_any_checkpoint_is_named() {
     let cluster = job_with(0, "--checkpoint-every 1s", "8 0", "true");
     assert_warns(cluster, "too little memory for even the smallest", "MiB is needed");
 }
+
+/// Each machine has a control group of its own, with four times the memory of its rank, and a store on tmpfs. `STATE_MIB` gives another size.
+#[test]
+fn a_model_that_compresses_outlasts_losses_in_four_times_its_size_with_no_disk() {
+    let mib = std::env::var("STATE_MIB").map_or(192, |text| text.parse().unwrap());
+    let Some(limits) = (0..8).map(|_| Limit::new(4 * mib)).collect::<Option<Vec<_>>>() else {
+        return eprintln!("{NO_GROUPS}");
+    };
+    let mut cluster =
+        Cluster::init("-n 5 --machines 5 --spares 3", &Program::new("fields.c", &mib.to_string()));
+    cluster.shell("mount -t tmpfs -o mode=700 none store");
+    for (number, limit) in limits.iter().enumerate() {
+        cluster.boot_after(
+            &format!("m{number}"),
+            &format!("echo $$ >{}/cgroup.procs", limit.0.path().display()),
+        );
+    }
+    cluster.attach();
+    for lost in [&["m1", "m2"][..], &["m3"]] {
+        limits[0].wait_for_checkpoints(&mut cluster, 2);
+        cluster.wait_for_repair();
+        cluster.expect_to_lose(lost).crash(lost).wait_for_recovery();
+    }
+    limits[0].wait_for_checkpoints(&mut cluster, 2);
+    let outcome = cluster.stop();
+    for limit in &limits {
+        limit.assert_no_kill();
+        let peak = fs::read_to_string(limit.0.path().join("memory.max_usage_in_bytes")).unwrap();
+        println!("at most {} MiB", peak.trim().parse::<u64>().unwrap() / MIB);
+    }
+    println!("{}", outcome.stderr);
+    assert!(!outcome.stderr.contains("protected") && !outcome.stderr.contains("put off"));
+    outcome.assert_passed();
+}

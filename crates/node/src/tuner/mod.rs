@@ -13,7 +13,7 @@ mod movers;
 mod peaks;
 mod shortages;
 
-pub use memory::available_memory;
+pub use memory::{Available, available_memory};
 
 use crate::blocking::Pending;
 use crate::cores::on_this_computer;
@@ -134,8 +134,9 @@ impl Tuner {
         if now < self.next_review && !state.rank_processes.values().any(is_awaited) {
             return;
         }
-        let available = available_memory();
-        self.next_review = now + time_to_review(available);
+        let available = Available::find();
+        self.next_review = now + time_to_review(available.least());
+        let available = available.own(|bytes| own_part(bytes, state));
         if self.look_at_store.is_none() && (self.store.is_none() || now >= self.next_look_at_store) {
             let path = state.store.clone();
             let look = state.workers.run("tuner", move |blocking| Ok(Store::find(&path, blocking)));
@@ -153,7 +154,7 @@ impl Tuner {
         self.shortages.note_size(room, state, now);
         captures::choose(room, &sizes, machine, state, &mut self.shortages);
         self.shortages.check(room, view, state, now);
-        let part = room.for_vault(own_part(available, state));
+        let part = room.for_vault(available);
         // Staging is warmed once the ranks have their size.
         let staged: u64 = state.rank_processes.values().map(|it| it.staging.resident()).sum();
         let is_settled = room.checkpoints > 0 || staged >= room.ranks * room.state / 4 * 3;
@@ -208,11 +209,16 @@ impl Tuner {
     /// A spare keeps shares too, and a checkpoint's other shares go no faster than its vault takes them in.
     fn tick_spare(&mut self, state: &DaemonState, now: Time) {
         if now >= self.next_spare_review {
-            let available = available_memory();
-            self.next_spare_review = now + time_to_review(available);
+            let available = Available::find();
+            self.next_spare_review = now + time_to_review(available.least());
             let (daemons, _) = on_this_computer(state.me, &state.roster);
             let ranks = state.job.description().ranks.div_ceil(state.roster.machines.len().max(1) as u32);
-            allow_as_spare(available / daemons.max(1) as u64, ranks, state.job.description(), &state.vault);
+            allow_as_spare(
+                available.own(|bytes| bytes / daemons.max(1) as u64),
+                ranks,
+                state.job.description(),
+                &state.vault,
+            );
             self.movers.place(Duration::ZERO, Duration::ZERO, state, now);
         }
     }
@@ -294,7 +300,7 @@ fn find_room(
     let arriving = processes().filter(|it| it.is_starting()).map(|it| it.image_len).sum();
     let replaced = |it: &RankProcess| it.stored_lens[usize::from(it.pinned.is_some())];
     Room {
-        memory: own(available).saturating_add(logs + staging).saturating_sub(arriving),
+        memory: available.saturating_add(logs + staging).saturating_sub(arriving),
         logs,
         regrowth: 0,
         given_log: state.job.description().log_memory,
