@@ -43,14 +43,6 @@ impl Connection {
         })
     }
 
-    /// BBR spaces packets out with timers, to spare a link's queue. Within one computer that only costs CPU time.
-    /// Every kernel has Reno, and lets any user choose it unless told otherwise. A refusal harms nothing.
-    pub fn stop_pacing_within_computer(&self) {
-        if self.is_within_computer() {
-            let _ = SockRef::from(&self.stream).set_tcp_congestion(b"reno");
-        }
-    }
-
     fn is_within_computer(&self) -> bool {
         self.stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback())
     }

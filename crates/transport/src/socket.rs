@@ -48,6 +48,11 @@ pub(crate) fn connect(
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
     tune(&socket, channel)?;
+    // BBR spaces packets out with timers, to spare a link's queue. Within one computer that only costs CPU time, and a socket that has once
+    // had BBR goes on doing it. Every kernel has Reno, and lets any user choose it unless told otherwise. A refusal harms nothing.
+    if channel == Channel::Bulk && address.ip().is_loopback() {
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         // Calling a dead local port can draw that same port, and TCP would join the socket to itself.

@@ -226,7 +226,6 @@ impl Store {
             patience.min(ANSWER),
         )?;
         self.calls.answered.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        connection.stop_pacing_within_computer();
         Ok(self.channel(connection, patience))
     }
 
