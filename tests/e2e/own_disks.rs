@@ -82,6 +82,14 @@ fn a_file_that_is_lost_with_its_machine_leaves_a_doubt_at_the_end() {
 }
 
 #[test]
+fn an_empty_file_is_not_missed_whichever_call_has_made_it() {
+    for call in ["mknod", "openat2"] {
+        let steps = format!("2:{call}:/mnt/f *:wait:go 2:run:'test -e /mnt/f'");
+        assert_says(&format!("{SPARE} --checkpoint-every 1h"), PLAIN, &steps, "lose b; finish", LEFT);
+    }
+}
+
+#[test]
 fn a_lost_file_leaves_a_doubt_if_another_computers_rank_aborts_with_code_0() {
     let steps = "2:large-write:/mnt/f *:wait:go 0:abort";
     assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has ended without /mnt/f", "exit 1"]);

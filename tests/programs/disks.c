@@ -3,8 +3,11 @@
 #include "testing.h"
 #include <fcntl.h>
 #include <glob.h>
+#include <linux/openat2.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 
 int main(int argc, char **argv) {
     start(&argc, &argv, argc - 1, "");
@@ -39,6 +42,12 @@ int main(int argc, char **argv) {
             printf(glob(path, 0, NULL, &found) ? "missing\n" : "listed\n");
         } else if (!strcmp(verb, "mkdir") || !strcmp(verb, "unlink") || !strcmp(verb, "run")) {
             printf((*verb == 'm' ? mkdir(path, 0777) : *verb == 'u' ? unlink(path) : system(path)) ? "missing\n" : "done\n");
+        } else if (!strcmp(verb, "mknod") || !strcmp(verb, "openat2")) {
+            /* A child makes an empty file. */
+            struct open_how how = {.flags = O_WRONLY | O_CREAT, .mode = 0666, .resolve = RESOLVE_NO_MAGICLINKS};
+            if (fork() == 0) _exit((*verb == 'm' ? mknod(path, 0666, 0) : syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how)) < 0);
+            int status = 1;
+            wait(&status), printf(status ? "missing\n" : "done\n");
         } else if (!strcmp(verb, "wait")) {
             if (rank == 0) printf("waiting for %s\n", path), fflush(stdout);
             while (access(path, F_OK) != 0) usleep(20000);

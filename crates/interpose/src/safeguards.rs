@@ -77,6 +77,6 @@ fn keep_record(board: &Board<BorrowedFd>, call: Syscall) {
     lease::await_for(board, call);
     unwatched::before(board, call);
     others::keep_for(board, call);
-    inventory::before_call(board, call);
+    inventory::before_call(board, call.without_resolve());
     lease::await_for(board, call);
 }

@@ -217,6 +217,14 @@ impl Syscall {
         }
     }
 
+    /// The `openat` that an `openat2` amounts to, if its limits on the path let it succeed. Any other call stays as it is.
+    pub fn without_resolve(self) -> Syscall {
+        match (self.number == SYS_openat2).then(|| self.input::<u64>(2)).flatten() {
+            Some(flags) => Syscall { number: SYS_openat, ..self.with(2, flags as usize) },
+            None => self,
+        }
+    }
+
     const fn word(&self, argument: usize) -> u32 {
         self.args[argument] as u32
     }

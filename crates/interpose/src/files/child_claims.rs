@@ -80,6 +80,7 @@ pub fn end_claims_of_thread(call: Syscall) {
 /// In a child: comes before each call, so that no successor makes a change again over one of the child's.
 pub fn claim_for_child(call: Syscall) {
     super::trail::before(call);
+    let call = call.without_resolve();
     let claim = |_| match call.place() {
         Some(place) => claim_for_thread(&claims_by_path(call, place)?),
         None => claim_by_descriptor(call),

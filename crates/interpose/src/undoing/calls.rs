@@ -10,12 +10,9 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 
 pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
+    let call = call.without_resolve();
     let at = |place: Place| At(regrow_sys::at(place.directory), call.path(place.argument));
     match call.op() {
-        _ if call.number == SYS_openat2 => {
-            let flags = call.input::<u64>(2).unwrap_or(0) as usize;
-            keep_for(recorder, Syscall { number: SYS_openat, ..call.with(2, flags) })
-        }
         Op::Exec(_) => recorder.before_loading(borrow(STDERR_FILENO)),
         Op::Network | Op::Send => {
             super::servers::keep_for(recorder, call)?;
