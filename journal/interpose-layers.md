@@ -61,8 +61,10 @@ Each was kept through the conversion, and then settled in a commit of its own. A
 | `O_EXCL` without `O_CREAT` | A tracer took it not to follow a link | as the kernel does |
 | What makes two changes the same | A rank's replay ignored six calls' flags, and a trail compared bytes that the kernel ignores | `Syscall::operands` |
 
-These still differ. A traced program's `pwritev2` to stdout does not reach the log of `tee`. `futimens` is not listed for an own disk, though `fchmod` is.
-A child's `openat2` raises a fence and keeps an undo record, but is neither claimed nor listed.
+Two more were settled after that. A helper's `openat2` was neither claimed nor listed, which a whole job showed to give the same wrong answer as `mknod`.
+A traced program's `pwritev2` to stdout missed the log of `tee`, and is now refused, as its `sendfile` is.
+
+One remains: `futimens` is not listed for an own disk, though `utimes` is. That matters only for a file that the job has not written, whose times differ between machines anyway.
 
 ## A race that the tests met
 

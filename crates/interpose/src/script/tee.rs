@@ -186,6 +186,8 @@ fn refusal(call: Syscall, has_log: impl Fn() -> bool, is_logged: impl Fn(RawFd) 
     match call.number {
         SYS_sendfile if is_logged(call.int(0)) => Some(failure(libc::EINVAL)),
         SYS_splice if is_logged(call.int(2)) => Some(failure(libc::EINVAL)),
+        // Only a tracer comes here with that. The C library then calls `writev`.
+        libc::SYS_pwritev2 if call.stream_written().is_some_and(&is_logged) => Some(failure(libc::ENOSYS)),
         SYS_close_range if has_log() => Some(failure(libc::ENOSYS)),
         SYS_close if call.int(0) == LOG && has_log() => Some(failure(libc::EBADF)),
         _ => None,
@@ -221,5 +223,22 @@ impl Session<'_> {
         for log in self.outside.logs.clone() {
             self.write_for_program(log, bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_traced_program_cannot_print_past_the_log_with_pwritev2() {
+        let refused = |fd| {
+            refusal(
+                Syscall { number: libc::SYS_pwritev2, args: [fd, 0, 0, usize::MAX, 0, 0] },
+                || true,
+                |it| it == 1,
+            )
+        };
+        assert_eq!([refused(1), refused(3)], [Some(failure(libc::ENOSYS)), None]);
     }
 }
