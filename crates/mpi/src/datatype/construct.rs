@@ -142,8 +142,19 @@ pub(super) fn blocks(
     // As in MPICH, a struct whose members are all alike gets no padding.
     let mut members = olds.iter().filter(|old| !old.shape.is_marker());
     let is_mixed = members.next().is_some_and(|first| members.any(|old| !are_alike(old, first)));
-    let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
-    let shape = Shape::joined(&blocks.collect::<Result<Vec<_>>>()?);
+    let shape = if let ([old], Some(len @ 1..)) = (&olds[..], lengths.first().copied())
+        && !places.is_empty()
+        && lengths.iter().all(|&other| other == len)
+    {
+        let (mut distances, scale) = (places.clone(), unit.bytes(1, old)?);
+        distances.iter_mut().try_for_each(|place| product(*place, scale).map(|bytes| *place = bytes))?;
+        block(old, len)?.scattered(distances)?
+    } else {
+        let mut outcome = Ok(());
+        let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
+        let shape = Shape::joined_one_by_one(blocks.map_while(|it| it.map_err(|error| outcome = Err(error)).ok()));
+        outcome.map(|()| shape)?
+    };
     let shape = if is_mixed { shape.padded() } else { shape };
     let shape = if has_one_length && olds[0].shape.size > 0 { shape } else { shape.unless_empty() };
     let shape = shape.resized(shape.lower_bound(), shape.extent());

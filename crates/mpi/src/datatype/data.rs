@@ -6,7 +6,7 @@ use std::rc::Rc;
 use regrow_rank::{Payload, Scattered};
 
 use super::Datatype;
-use super::layout::{Layout, Run};
+use super::layout::{Layout, Run, Visitor};
 use super::shape::product;
 use crate::abi::Buffer;
 use crate::constants::{ERR_BUFFER, ERR_COUNT};
@@ -142,25 +142,59 @@ impl Data {
         if let Some(start) = self.contiguous() {
             return visit(start.wrapping_add(offset), 0, limit);
         }
-        let (shape, mut position) = (&self.datatype.shape, 0);
-        let _ = shape.layout.each_run_after(offset, 0, self.count, shape.extent(), &mut |run| {
-            let (first, room) =
-                (self.buffer.address().wrapping_offset(run.offset as isize), limit - position);
-            let times = if run.len * run.times <= room { run.times } else { room / run.len };
-            // A constant length makes a move where there would be a call.
-            let next = match run.len {
-                4 => each_block(first, position, Run { len: 4, times, ..run }, visit),
-                8 => each_block(first, position, Run { len: 8, times, ..run }, visit),
-                16 => each_block(first, position, Run { len: 16, times, ..run }, visit),
-                _ => each_block(first, position, Run { times, ..run }, visit),
+        let (shape, start) = (&self.datatype.shape, self.buffer.address());
+        let mut pieces = Pieces { start, position: 0, limit, visit };
+        let _ = shape.layout.walk_after(offset, 0, self.count, shape.extent(), &mut pieces);
+    }
+}
+
+/// Cuts blocks off at `limit` packed bytes.
+struct Pieces<F> {
+    start: *mut u8,
+    position: usize,
+    limit: usize,
+    visit: F,
+}
+
+impl<F: Fn(*mut u8, usize, usize) + Copy> Pieces<F> {
+    /// Visits `count` blocks of one length, as far as there is room.
+    #[inline(always)]
+    fn blocks(&mut self, len: usize, count: usize, offset_of: impl Fn(usize) -> i64) -> ControlFlow<()> {
+        let Pieces { start, position, limit, visit } = *self;
+        let times = if len * count <= limit - position { count } else { (limit - position) / len };
+        let block = |index| start.wrapping_offset(offset_of(index) as isize);
+        let place = |index: usize, len| position.wrapping_add(index.wrapping_mul(len));
+        // A constant length makes a move where there would be a call.
+        macro_rules! each {
+            ($len:expr) => {
+                (0..times).for_each(|index| visit(block(index), place(index, $len), $len))
             };
-            position += times * run.len;
-            if times == run.times {
-                return ControlFlow::Continue(());
-            }
-            visit(next, position, limit - position);
-            ControlFlow::Break(())
-        });
+        }
+        match len {
+            4 => each!(4),
+            8 => each!(8),
+            16 => each!(16),
+            24 => each!(24),
+            32 => each!(32),
+            _ => each!(len),
+        }
+        self.position = place(times, len);
+        if times == count {
+            return ControlFlow::Continue(());
+        }
+        visit(block(times), self.position, limit - self.position);
+        ControlFlow::Break(())
+    }
+}
+
+impl<F: Fn(*mut u8, usize, usize) + Copy> Visitor for Pieces<F> {
+    #[inline]
+    fn run(&mut self, Run { offset, len, times, stride }: Run) -> ControlFlow<()> {
+        self.blocks(len, times, |index| offset.wrapping_add(stride.wrapping_mul(index as i64)))
+    }
+
+    fn scatter(&mut self, origin: i64, len: usize, places: &[i64]) -> ControlFlow<()> {
+        self.blocks(len, places.len(), |index| origin.wrapping_add(places[index]))
     }
 }
 
@@ -192,21 +226,6 @@ impl Scattered for Data {
 #[cold]
 fn is_alias_check_off() -> bool {
     std::env::var("MPIR_CVAR_COLL_ALIAS_CHECK").is_ok_and(|value| value == "0")
-}
-
-/// Returns where the block after the run would be.
-#[inline(always)]
-fn each_block(
-    mut block: *mut u8,
-    mut position: usize,
-    run: Run,
-    visit: impl Fn(*mut u8, usize, usize),
-) -> *mut u8 {
-    for _ in 0..run.times {
-        visit(block, position, run.len);
-        (block, position) = (block.wrapping_offset(run.stride as isize), position.wrapping_add(run.len));
-    }
-    block
 }
 
 impl Packed<'_> {

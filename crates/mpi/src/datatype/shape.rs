@@ -46,8 +46,8 @@ impl Bounds {
 
     fn union(self, other: Self) -> Self {
         Self {
-            lower: self.lower.into_iter().chain(other.lower).min(),
-            upper: self.upper.into_iter().chain(other.upper).max(),
+            lower: self.lower.zip(other.lower).map(|(one, other)| one.min(other)).or(self.lower).or(other.lower),
+            upper: self.upper.max(other.upper),
         }
     }
 }
@@ -121,6 +121,19 @@ impl Shape {
         })
     }
 
+    /// The same as joining a copy at each of these places.
+    pub fn scattered(&self, places: Vec<i64>) -> Result<Self> {
+        let Some((&lowest, &highest)) = places.iter().min().zip(places.iter().max()) else {
+            return Ok(Self::joined(&[]));
+        };
+        Ok(Self {
+            size: product(places.len() as i64, self.size as i64)? as usize,
+            signature: Signature::joined(std::iter::once(self.signature.repeated(places.len()))),
+            layout: self.layout.scattered(places),
+            ..self.with_bounds_moved(lowest, highest)
+        })
+    }
+
     pub fn contiguous(&self, times: usize) -> Result<Self> {
         self.repeated(times, self.extent())
     }
@@ -138,17 +151,20 @@ impl Shape {
     }
 
     pub fn joined(parts: &[Self]) -> Self {
-        let union =
-            |bounds: fn(&Self) -> Bounds| parts.iter().map(bounds).fold(Bounds::default(), Bounds::union);
-        Self {
-            layout: Layout::joined(parts.iter().map(|part| part.layout.clone())),
-            signature: Signature::joined(parts.iter().map(|part| part.signature.clone())),
-            size: parts.iter().map(|part| part.size).sum(),
-            alignment: parts.iter().map(|part| part.alignment).max().unwrap_or(1),
-            data: union(|part| part.data),
-            natural: union(|part| part.natural),
-            marked: union(|part| part.marked),
-        }
+        Self::joined_one_by_one(parts.iter().cloned())
+    }
+
+    /// There may be millions, and none is kept.
+    pub fn joined_one_by_one(parts: impl Iterator<Item = Self>) -> Self {
+        let (mut size, mut alignment, mut signatures) = (0, 1, Vec::new());
+        let [mut data, mut natural, mut marked] = [Bounds::default(); 3];
+        let layout = Layout::joined(parts.map(|part| {
+            (size, alignment) = (size + part.size, alignment.max(part.alignment));
+            (data, natural, marked) = (data.union(part.data), natural.union(part.natural), marked.union(part.marked));
+            part.signature.append_to(&mut signatures);
+            part.layout
+        }));
+        Self { layout, signature: Signature::joined(signatures.into_iter()), size, alignment, data, natural, marked }
     }
 
     /// With the padding that a C compiler puts at the end of a struct.

@@ -24,8 +24,17 @@ impl Signature {
 
     pub fn joined(signatures: impl Iterator<Item = Self>) -> Self {
         let mut parts: Vec<Self> = Vec::new();
-        for signature in signatures {
-            match (parts.last_mut(), &signature) {
+        signatures.for_each(|signature| signature.append_to(&mut parts));
+        match parts.len() {
+            0 | 1 => parts.pop().unwrap_or(Self::EMPTY),
+            _ => Self::Mixed { parts: parts.into(), times: 1 },
+        }
+    }
+
+    /// Merges it with the last of `parts`, if it can.
+    #[inline]
+    pub fn append_to(self, parts: &mut Vec<Self>) {
+            match (parts.last_mut(), &self) {
                 (_, Self::Uniform { count: 0, .. } | Self::Mixed { times: 0, .. }) => {}
                 (Some(Self::Uniform { element, count }), Self::Uniform { element: next, count: more })
                     if element == next =>
@@ -37,13 +46,8 @@ impl Signature {
                 {
                     *times += more;
                 }
-                _ => parts.push(signature),
+                _ => parts.push(self),
             }
-        }
-        match parts.len() {
-            0 | 1 => parts.pop().unwrap_or(Self::EMPTY),
-            _ => Self::Mixed { parts: parts.into(), times: 1 },
-        }
     }
 
     /// The one kind of element, if there is only one.

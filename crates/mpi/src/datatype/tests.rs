@@ -22,6 +22,11 @@ fn shapes() -> impl Strategy<Value = (Shape, TypeMap)> {
             let copies = (0..times as i64).flat_map(|copy| moved(&map, copy * words * 4)).collect();
             (shape.repeated(times, words * 4).unwrap(), copies)
         });
+        let scattered = (inner.clone(), prop::collection::vec(-3..4_i64, 0..5)).prop_map(|((shape, map), words)| {
+            let places = Vec::from_iter(words.iter().map(|words| words * 4));
+            let copies = places.iter().flat_map(|&place| moved(&map, place)).collect();
+            (shape.scattered(places).unwrap(), copies)
+        });
         let joined = prop::collection::vec((inner, -3..4_i64), 0..4).prop_map(|parts| {
             let shapes: Vec<_> = parts.iter().map(|((shape, _), words)| shape.shifted(words * 4)).collect();
             (
@@ -29,7 +34,7 @@ fn shapes() -> impl Strategy<Value = (Shape, TypeMap)> {
                 parts.iter().flat_map(|((_, map), words)| moved(map, words * 4)).collect(),
             )
         });
-        prop_oneof![repeated, joined]
+        prop_oneof![repeated, scattered, joined]
     })
 }
 
@@ -90,6 +95,7 @@ fn a_contiguous_datatype_is_one_block_however_it_was_described() {
     let row = Shape::of(Element::F64).contiguous(1000).unwrap();
     let plane = Shape::joined(&[row.repeated(999, 8000).unwrap(), row.shifted(999 * 8000)]);
     assert_eq!(blocks(&plane.contiguous(1000).unwrap()), [(0, 8_000_000_000)]);
+    assert_eq!(blocks(&row.scattered(vec![8000, 16_000, 24_000]).unwrap()), [(8000, 24_000)]);
 }
 
 #[test]
