@@ -36,6 +36,7 @@ WORKLOADS = {
     "zipf": Workload("zipf", f"-w 40000 -m {STATE_MIB}", 3000),
     "estuary": Workload("estuary", f"-w 4 -m {STATE_MIB}", 5000),
     "estuary-timers": Workload("estuary", f"-w 4 -m {STATE_MIB} -t", 5000),
+    "ocean": Workload("ocean", "-w 30000 -m 48", 5000, messages_per_step=4),
     "deep": Workload("halo", f"-w 200000 -m {STATE_MIB} -f 5", 1000, messages_per_step=40),
 }
 NETPIPE = {"mpich": ("netpipe-mpich2", "NPmpich2"), "openmpi": ("netpipe-openmpi", "NPopenmpi")}
