@@ -92,21 +92,18 @@ impl Context {
     }
 
     fn pass(&mut self, encrypts: bool, nonce: &[u8; 12], clear: &[u8], text: Text) {
-        let (from, to, len) = match text {
-            Text::InPlace(text) => {
-                let start = text.as_mut_ptr();
-                (start.cast_const(), start, text.len())
-            }
-            Text::Apart(from, to) => {
-                assert_eq!(from.len(), to.len());
-                (from.as_ptr(), to.as_mut_ptr(), to.len())
-            }
-        };
+        let (head, tail) = text.to.split_at_mut(text.to.len() - text.from.len());
+        let start = head.as_mut_ptr();
+        let parts = [
+            (clear.as_ptr(), null_mut(), clear.len()),
+            (start, start, head.len()),
+            (text.from.as_ptr(), tail.as_mut_ptr(), tail.len()),
+        ];
         let context = self.0.as_ptr();
         // SAFETY: the nonce has the default length. The cipher writes as many bytes as it reads, or none if it has nowhere to.
         unsafe {
             check(EVP_CipherInit_ex(context, null(), null_mut(), null(), nonce.as_ptr(), encrypts.into()));
-            for (from, to, len) in [(clear.as_ptr(), null_mut(), clear.len()), (from, to, len)] {
+            for (from, to, len) in parts {
                 if len > 0 {
                     check(EVP_CipherUpdate(
                         context,

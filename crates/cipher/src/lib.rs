@@ -22,21 +22,17 @@ enum Library {
     Ring(Box<LessSafeKey>),
 }
 
-/// Bytes to be read, and where the result goes.
-enum Text<'a> {
-    InPlace(&'a mut [u8]),
-    Apart(&'a [u8], &'a mut [u8]),
+/// The result goes to `to`, whose end is read from `from` and whose start is read in place.
+struct Text<'a> {
+    from: &'a [u8],
+    to: &'a mut [u8],
 }
 
 impl<'a> Text<'a> {
     fn in_place(self) -> &'a mut [u8] {
-        match self {
-            Text::InPlace(text) => text,
-            Text::Apart(from, to) => {
-                to.copy_from_slice(from);
-                to
-            }
-        }
+        let start = self.to.len() - self.from.len();
+        self.to[start..].copy_from_slice(self.from);
+        self.to
     }
 }
 
@@ -62,12 +58,12 @@ impl Key {
     }
 
     pub fn seal_in_place(&mut self, nonce: u64, clear: &[u8], text: &mut [u8]) -> Tag {
-        self.seal_text(nonce, clear, Text::InPlace(text))
+        self.seal_text(nonce, clear, Text { from: &[], to: text })
     }
 
-    /// `from` and `to` have the same length. `from` is read once.
+    /// If `from` is the shorter, the text begins with what is at the start of `to`. `from` is read once.
     pub fn seal(&mut self, nonce: u64, clear: &[u8], from: &[u8], to: &mut [u8]) -> Tag {
-        self.seal_text(nonce, clear, Text::Apart(from, to))
+        self.seal_text(nonce, clear, Text { from, to })
     }
 
     pub fn open_in_place(
@@ -77,7 +73,7 @@ impl Key {
         text: &mut [u8],
         tag: &Tag,
     ) -> Result<(), Forged> {
-        self.open_text(nonce, clear, Text::InPlace(text), tag)
+        self.open_text(nonce, clear, Text { from: &[], to: text }, tag)
     }
 
     /// `from` and `to` have the same length.
@@ -89,7 +85,7 @@ impl Key {
         to: &mut [u8],
         tag: &Tag,
     ) -> Result<(), Forged> {
-        self.open_text(nonce, clear, Text::Apart(from, to), tag)
+        self.open_text(nonce, clear, Text { from, to }, tag)
     }
 
     fn seal_text(&mut self, nonce: u64, clear: &[u8], text: Text) -> Tag {
@@ -134,7 +130,8 @@ mod tests {
             let plain: Vec<u8> = (0..len).map(|at| (at * 7 + len) as u8).collect();
             let (nonce, clear) = ((len as u64) << 30, &plain[..len % 21]);
             let (mut apart, mut in_place) = (vec![0; len], plain.clone());
-            let tag = first.seal(nonce, clear, &plain, &mut apart);
+            apart[..len % 23].copy_from_slice(&plain[..len % 23]);
+            let tag = first.seal(nonce, clear, &plain[len % 23..], &mut apart);
             assert_eq!((second.seal_in_place(nonce, clear, &mut in_place), &in_place), (tag, &apart));
             assert_eq!(first.open_in_place(nonce, clear, &mut in_place, &tag), Ok(()));
             assert_eq!(in_place, plain);

@@ -7,6 +7,7 @@
 #![deny(unsafe_code)]
 
 mod bare;
+mod companion;
 mod connection;
 mod credentials;
 mod datagram;
@@ -25,6 +26,7 @@ mod route;
 #[expect(unsafe_code, reason = "sets options that rustix lacks")]
 mod socket;
 
+pub use companion::Companion;
 pub use connection::Connection;
 pub use credentials::{Channel, Credentials, Key, MAX_FRAME, random};
 pub use datagram::{DATAGRAM_OVERHEAD, Datagrams, Opened, keep_strangers_out};

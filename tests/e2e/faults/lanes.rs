@@ -123,6 +123,19 @@ fn lanes_whose_connections_are_reset_or_damaged_are_replaced() {
 }
 
 #[test]
+fn datagrams_that_are_lost_or_forbidden_cost_no_message() {
+    for one_in in [3, 1] {
+        let mut cluster = start("-n 4 --machines 3 --slots 2 -k 2", "drip 1500");
+        cluster.wait_for_lanes(2, 1, NONE);
+        // New lanes have the new size of packet, and have not yet put datagrams off.
+        cluster.drop_datagrams_of_lanes(one_in).reset_lanes(0);
+        cluster.wait_for_packets("datagrams to be dropped", 3);
+        cluster.wait_for_deliveries(&[2, 3]);
+        cluster.stop().assert_passed();
+    }
+}
+
+#[test]
 fn lanes_come_back_after_a_recovery() {
     let mut cluster = start(&format!("{PAIRS} --checkpoint-every 500ms"), "mesh 1000");
     let lanes = cluster.wait_for_lanes(0, 8, NONE);

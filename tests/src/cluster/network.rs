@@ -113,12 +113,27 @@ impl Cluster {
         self.apply_rules()
     }
 
+    /// Drops one in so many of the packets that lanes send as datagrams, on a network of Ethernet's packets. Daemons have lower ports.
+    pub fn drop_datagrams_of_lanes(&mut self, one_in: u64) -> &mut Cluster {
+        self.shell("ip link set lo mtu 1500 gso_max_segs 1");
+        self.rules.push((
+            "lanes".into(),
+            format!("udp dport >= 32768 numgen random mod {one_in} == 0 counter drop"),
+        ));
+        self.apply_rules()
+    }
+
     /// Waits until this many resets have been made since the firewall last changed.
     pub fn wait_for_resets(&mut self, count: u64) -> &mut Cluster {
-        self.job.wait("connections to be reset", |job| {
+        self.wait_for_packets("connections to be reset", count)
+    }
+
+    /// Waits until the rule that counts packets has had this many.
+    pub fn wait_for_packets(&mut self, what: &str, count: u64) -> &mut Cluster {
+        self.job.wait(what, |job| {
             let rules = succeed(job.workspace.command("nft").args(["list", "ruleset"]));
             let made = rules.split_whitespace().skip_while(|word| *word != "packets").nth(1);
-            (made.expect("resets are counted").parse::<u64>().unwrap() >= count).then_some(())
+            (made.expect("packets are counted").parse::<u64>().unwrap() >= count).then_some(())
         });
         self
     }

@@ -151,8 +151,10 @@ pub(super) fn blocks(
         block(old, len)?.scattered(distances)?
     } else {
         let mut outcome = Ok(());
-        let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
-        let shape = Shape::joined_one_by_one(blocks.map_while(|it| it.map_err(|error| outcome = Err(error)).ok()));
+        let blocks =
+            blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
+        let shape =
+            Shape::joined_one_by_one(blocks.map_while(|it| it.map_err(|error| outcome = Err(error)).ok()));
         outcome.map(|()| shape)?
     };
     let shape = if is_mixed { shape.padded() } else { shape };

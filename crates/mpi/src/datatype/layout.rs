@@ -66,8 +66,10 @@ const WORTH_MERGING: usize = 4;
 impl Layout {
     pub fn shifted(&self, by: i64) -> Self {
         let mut shifted = self.clone();
-        if let Self::Block { offset, .. } | Self::Repeat { offset, .. } | Self::Scatter { offset, .. } | Self::List { offset, .. } =
-            &mut shifted
+        if let Self::Block { offset, .. }
+        | Self::Repeat { offset, .. }
+        | Self::Scatter { offset, .. }
+        | Self::List { offset, .. } = &mut shifted
         {
             *offset += by;
         }
@@ -152,12 +154,7 @@ impl Layout {
     }
 
     /// Visits what is left of a copy that has been begun.
-    fn rest_of_copy(
-        &self,
-        skipped: usize,
-        origin: i64,
-        visit: &mut impl Visitor,
-    ) -> ControlFlow<()> {
+    fn rest_of_copy(&self, skipped: usize, origin: i64, visit: &mut impl Visitor) -> ControlFlow<()> {
         match *self {
             _ if skipped == 0 => ControlFlow::Continue(()),
             Self::Empty => ControlFlow::Continue(()),

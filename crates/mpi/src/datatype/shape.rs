@@ -46,7 +46,12 @@ impl Bounds {
 
     fn union(self, other: Self) -> Self {
         Self {
-            lower: self.lower.zip(other.lower).map(|(one, other)| one.min(other)).or(self.lower).or(other.lower),
+            lower: self
+                .lower
+                .zip(other.lower)
+                .map(|(one, other)| one.min(other))
+                .or(self.lower)
+                .or(other.lower),
             upper: self.upper.max(other.upper),
         }
     }
@@ -160,11 +165,20 @@ impl Shape {
         let [mut data, mut natural, mut marked] = [Bounds::default(); 3];
         let layout = Layout::joined(parts.map(|part| {
             (size, alignment) = (size + part.size, alignment.max(part.alignment));
-            (data, natural, marked) = (data.union(part.data), natural.union(part.natural), marked.union(part.marked));
+            (data, natural, marked) =
+                (data.union(part.data), natural.union(part.natural), marked.union(part.marked));
             part.signature.append_to(&mut signatures);
             part.layout
         }));
-        Self { layout, signature: Signature::joined(signatures.into_iter()), size, alignment, data, natural, marked }
+        Self {
+            layout,
+            signature: Signature::joined(signatures.into_iter()),
+            size,
+            alignment,
+            data,
+            natural,
+            marked,
+        }
     }
 
     /// With the padding that a C compiler puts at the end of a struct.

@@ -34,20 +34,20 @@ impl Signature {
     /// Merges it with the last of `parts`, if it can.
     #[inline]
     pub fn append_to(self, parts: &mut Vec<Self>) {
-            match (parts.last_mut(), &self) {
-                (_, Self::Uniform { count: 0, .. } | Self::Mixed { times: 0, .. }) => {}
-                (Some(Self::Uniform { element, count }), Self::Uniform { element: next, count: more })
-                    if element == next =>
-                {
-                    *count += more;
-                }
-                (Some(Self::Mixed { parts, times }), Self::Mixed { parts: next, times: more })
-                    if parts == next =>
-                {
-                    *times += more;
-                }
-                _ => parts.push(self),
+        match (parts.last_mut(), &self) {
+            (_, Self::Uniform { count: 0, .. } | Self::Mixed { times: 0, .. }) => {}
+            (Some(Self::Uniform { element, count }), Self::Uniform { element: next, count: more })
+                if element == next =>
+            {
+                *count += more;
             }
+            (Some(Self::Mixed { parts, times }), Self::Mixed { parts: next, times: more })
+                if parts == next =>
+            {
+                *times += more;
+            }
+            _ => parts.push(self),
+        }
     }
 
     /// The one kind of element, if there is only one.

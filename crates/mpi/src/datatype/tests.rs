@@ -22,11 +22,12 @@ fn shapes() -> impl Strategy<Value = (Shape, TypeMap)> {
             let copies = (0..times as i64).flat_map(|copy| moved(&map, copy * words * 4)).collect();
             (shape.repeated(times, words * 4).unwrap(), copies)
         });
-        let scattered = (inner.clone(), prop::collection::vec(-3..4_i64, 0..5)).prop_map(|((shape, map), words)| {
-            let places = Vec::from_iter(words.iter().map(|words| words * 4));
-            let copies = places.iter().flat_map(|&place| moved(&map, place)).collect();
-            (shape.scattered(places).unwrap(), copies)
-        });
+        let scattered =
+            (inner.clone(), prop::collection::vec(-3..4_i64, 0..5)).prop_map(|((shape, map), words)| {
+                let places = Vec::from_iter(words.iter().map(|words| words * 4));
+                let copies = places.iter().flat_map(|&place| moved(&map, place)).collect();
+                (shape.scattered(places).unwrap(), copies)
+            });
         let joined = prop::collection::vec((inner, -3..4_i64), 0..4).prop_map(|parts| {
             let shapes: Vec<_> = parts.iter().map(|((shape, _), words)| shape.shifted(words * 4)).collect();
             (

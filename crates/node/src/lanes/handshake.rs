@@ -1,7 +1,7 @@
 //! The one frame each way with which two daemons agree on a lane. After that the socket is the ranks'.
 
 use regrow_protocol::{IncarnationId, MachineId};
-use regrow_transport::{Channel, Connection, Credentials};
+use regrow_transport::{Channel, Companion, Connection, Credentials};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -13,21 +13,62 @@ const HANDSHAKE: Duration = Duration::from_secs(5);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The sender, and the receivers that it asks for. The reply lists those that have the lane, or none if there is no room.
-    Payloads(IncarnationId, Vec<IncarnationId>),
+    /// Both end with any port for datagrams.
+    Payloads(IncarnationId, Vec<IncarnationId>, Option<u16>),
     /// A logger lane for this rank. The reply repeats that.
     Receipts(IncarnationId),
+}
+
+/// Those of a lane of payloads. The daemon keeps only the connection.
+pub struct Sockets {
+    pub connection: Connection,
+    pub datagrams: Option<Companion>,
+}
+
+/// Only a tag keeps a stranger's datagrams out. A lane does without them whenever they cannot be had.
+fn bind_datagrams(connection: &Connection) -> Option<Companion> {
+    connection.lane_secrets().and_then(|_| Companion::bind(connection).ok())
+}
+
+impl Sockets {
+    pub fn dial(
+        there: MachineId,
+        address: SocketAddr,
+        credentials: &Credentials,
+        from: IncarnationId,
+        to: Vec<IncarnationId>,
+    ) -> io::Result<(Sockets, Vec<IncarnationId>)> {
+        let mut datagrams = None;
+        let (connection, (to, port)) = dial(there, address, credentials, |connection| {
+            datagrams = bind_datagrams(connection);
+            Request::Payloads(from, to, datagrams.as_ref().and_then(Companion::port))
+        })?;
+        Ok((Sockets::join(connection, datagrams, port), to))
+    }
+
+    pub fn answer(connection: Connection, port: Option<u16>) -> Sockets {
+        let datagrams = bind_datagrams(&connection);
+        Sockets::join(connection, datagrams, port)
+    }
+
+    fn join(connection: Connection, datagrams: Option<Companion>, port: Option<u16>) -> Sockets {
+        Sockets {
+            datagrams: datagrams.zip(port).and_then(|(it, port)| it.join(&connection, port).ok()),
+            connection,
+        }
+    }
 }
 
 pub fn dial<Reply: DeserializeOwned>(
     there: MachineId,
     address: SocketAddr,
     credentials: &Credentials,
-    request: &Request,
+    request: impl FnOnce(&Connection) -> Request,
 ) -> io::Result<(Connection, Reply)> {
     let mut connection = regrow_transport::dial(address, credentials, Channel::Lane, Some(there), HANDSHAKE)
         .map_err(io::Error::other)?;
     connection.set_timeout(Some(HANDSHAKE));
-    connection.send(&encode(request)).map_err(io::Error::other)?;
+    connection.send(&encode(&request(&connection))).map_err(io::Error::other)?;
     let reply = decode(connection.recv())?;
     Ok((connection, reply))
 }

@@ -147,7 +147,10 @@ impl Lanes {
         let credentials = self.credentials.clone();
         attempt.dialling = Some(io.state.workers.run("lane", move |_| {
             let call = |&(there, address): &(MachineId, _)| {
-                Ok((there, dial::<IncarnationId>(there, address, &credentials, &Request::Receipts(from))?.0))
+                Ok((
+                    there,
+                    dial::<IncarnationId>(there, address, &credentials, |_| Request::Receipts(from))?.0,
+                ))
             };
             loggers[..needed].iter().map(call).collect()
         }));

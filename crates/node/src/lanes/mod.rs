@@ -14,7 +14,7 @@ use crate::blocking::Pending;
 use crate::daemon_state::{DaemonIo, DaemonState};
 use crate::rank_process::RankProcess;
 use ends::{BUSY, End, Ends};
-use handshake::{Request, reply};
+use handshake::{Request, Sockets, reply};
 use loggers::LoggerLanes;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{self, Machine, OutletState};
@@ -22,7 +22,7 @@ use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
 use regrow_shm::lane::{
     Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role,
 };
-use regrow_transport::{Connection, Credentials};
+use regrow_transport::{Companion, Connection, Credentials};
 use rustix::process::Resource;
 use std::collections::BTreeMap;
 use std::io;
@@ -48,6 +48,8 @@ struct Lane {
     machine: MachineId,
     memory: Arc<LaneMemory>,
     socket: Option<Connection>,
+    /// Only until the ranks have been given it.
+    datagrams: Option<Companion>,
     /// How many bytes the sender has shipped on it, and when that last changed.
     used: (u64, Time),
     reading: ReadWatch,
@@ -56,7 +58,7 @@ struct Lane {
 struct Attempt {
     not_before: Time,
     pause: Duration,
-    dialling: Option<Pending<(Connection, Vec<IncarnationId>)>>,
+    dialling: Option<Pending<(Sockets, Vec<IncarnationId>)>>,
 }
 
 pub struct Lanes {
@@ -102,12 +104,18 @@ impl Lanes {
         self.calls.retain(|call| call.poll().map(|outcome| heard.extend(outcome)).is_none());
         for (mut connection, request) in heard {
             match request {
-                Request::Payloads(from, to) if self.is_full(from, &to, true, io) => {
-                    let _ = reply(&mut connection, &Vec::<IncarnationId>::new());
+                Request::Payloads(from, to, _) if self.is_full(from, &to, true, io) => {
+                    let _ = reply(&mut connection, &(Vec::<IncarnationId>::new(), None::<u16>));
                 }
-                Request::Payloads(from, to) => {
-                    self.connect(from, &to, io.state.me, Some(connection), machine, now, io)
-                }
+                Request::Payloads(from, to, port) => self.connect(
+                    from,
+                    &to,
+                    io.state.me,
+                    Some(Sockets::answer(connection, port)),
+                    machine,
+                    now,
+                    io,
+                ),
                 Request::Receipts(from) => self.answer_for(from, connection, machine, io),
             }
         }
@@ -123,8 +131,8 @@ impl Lanes {
                 }
             }
         }
-        for (from, there, (connection, to)) in answered {
-            self.connect(from, &to, there, Some(connection), machine, now, io);
+        for (from, there, (sockets, to)) in answered {
+            self.connect(from, &to, there, Some(sockets), machine, now, io);
         }
     }
 
@@ -249,9 +257,9 @@ impl Lanes {
         // Its loggers nearly always answer before the handshake ends. If not, this attempt comes to nothing.
         machine.is_naming_peer(from, there);
         let credentials = self.credentials.clone();
-        attempt.dialling = Some(io.state.workers.run("lane", move |_| {
-            handshake::dial(there, address, &credentials, &Request::Payloads(from, to))
-        }));
+        attempt.dialling = Some(
+            io.state.workers.run("lane", move |_| Sockets::dial(there, address, &credentials, from, to)),
+        );
     }
 
     /// Sets up this machine's part of a lane, in place of any earlier one from that rank to that machine.
@@ -261,11 +269,12 @@ impl Lanes {
         from: IncarnationId,
         to: &[IncarnationId],
         there: MachineId,
-        socket: Option<Connection>,
+        sockets: Option<Sockets>,
         machine: &mut Machine,
         now: Time,
         io: &mut DaemonIo,
     ) {
+        let (socket, datagrams) = sockets.map_or((None, None), |it| (Some(it.connection), it.datagrams));
         self.retire(|lane| (lane.from.rank, lane.machine) == (from.rank, there), machine, now, io);
         let (has_receivers, has_sender) = (there == io.state.me, socket.is_none() || there != io.state.me);
         let to = Vec::from_iter(to.iter().copied().take(MOST_STREAMS));
@@ -276,6 +285,7 @@ impl Lanes {
             machine: there,
             memory: Arc::new(memory),
             socket,
+            datagrams,
             used: (0, now),
             reading: ReadWatch::default(),
         };
@@ -296,7 +306,7 @@ impl Lanes {
         match granted {
             Ok(()) => {
                 tracing::debug!("opens a lane from {from:?} to {:?}", lane.to);
-                self.open.push(lane);
+                self.open.push(Lane { datagrams: None, ..lane });
             }
             Err(_) => lane.retire(machine, now, io),
         }
@@ -350,7 +360,7 @@ impl Lane {
             return Err(io::ErrorKind::NotFound.into());
         }
         if let Some(socket) = &mut self.socket {
-            reply(socket, &self.to)?;
+            reply(socket, &(&self.to, self.datagrams.as_ref().and_then(Companion::port)))?;
         }
         let sender =
             io.rank_process(from.rank).filter(|it| self.socket.is_none() && it.incarnation_id == from);
@@ -395,9 +405,20 @@ impl Lane {
         io: &mut DaemonIo,
     ) -> io::Result<()> {
         let secrets = Vec::from_iter(self.socket.as_ref().and_then(Connection::lane_secrets));
+        let second = match &role {
+            Role::Sender(to) => to.iter().flatten().next().map(|&(to, _)| Role::DatagramsTo(to)),
+            _ => Some(Role::DatagramsFrom(self.from.rank)),
+        };
         let grant = Grant { role, doorbells, secrets };
         let files = Vec::from_iter(files.iter().copied().chain(self.socket.as_ref().map(AsFd::as_fd)));
-        io.rank_process(rank).ok_or(io::ErrorKind::NotFound)?.link.grant(&grant, &files)
+        let link = &mut io.rank_process(rank).ok_or(io::ErrorKind::NotFound)?.link;
+        link.grant(&grant, &files)?;
+        if let Some((role, socket)) = second.zip(self.datagrams.as_ref()) {
+            // The lane does without.
+            let _ =
+                link.grant(&Grant { role, doorbells: Vec::new(), secrets: Vec::new() }, &[socket.as_fd()]);
+        }
+        Ok(())
     }
 
     fn note_use(&mut self, now: Time, io: &mut DaemonIo) {

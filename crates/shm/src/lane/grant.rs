@@ -33,6 +33,9 @@ pub enum Role {
         /// The source is on this machine, and its log comes in place of a socket.
         is_local: bool,
     },
+    /// This is no lane, but a socket of [datagrams](super::wire::datagrams) for the one that has just been granted: to this rank among others, or from it.
+    DatagramsTo(Rank),
+    DatagramsFrom(Rank),
     /// It may ask its loggers. It gets an alarm, and a socket to each.
     Asker,
     /// It is one of those that answer on a logger lane.
@@ -67,7 +70,13 @@ impl Socket {
 
     #[cfg(all(test, not(loom)))]
     pub fn leak(file: std::fs::File) -> Socket {
-        Socket { number: std::os::fd::IntoRawFd::into_raw_fd(file), cipher: None }
+        Socket::numbered(std::os::fd::IntoRawFd::into_raw_fd(file))
+    }
+
+    /// It must be forgotten, and not dropped.
+    #[cfg(all(test, not(loom)))]
+    pub fn numbered(number: RawFd) -> Socket {
+        Socket { number, cipher: None }
     }
 
     pub fn number(&self) -> RawFd {

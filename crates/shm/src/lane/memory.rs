@@ -1,7 +1,7 @@
 //! The memfd of one lane on one machine. Pages that are never touched cost nothing, as a sender's are if it has a socket.
 //!
 //! ```text
-//! | outlets | the rest of the header | an unfinished frame | rings of stream 0 | rings of stream 1 | ...
+//! | outlets | the rest of the header | an unfinished record | rings of stream 0 | rings of stream 1 | ... | an unfinished datagram |
 //! ```
 //!
 //! A stream begins in a narrow ring, which takes little memory and cache. If long messages overrun that, it moves to a wide one for good.
@@ -18,6 +18,7 @@ use crate::ring::{Positions, Ring, footprint};
 use crate::sync::{AtomicU32, AtomicU64};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mprotect, munmap};
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -28,10 +29,14 @@ pub(super) const WIDE_RING: usize = 1 << 20;
 pub(super) const ASK_RING: usize = WIDE_RING;
 
 const UNFINISHED_AT: usize = size_of::<Header>().next_multiple_of(4096);
-const RINGS_AT: usize = (UNFINISHED_AT + LONGEST_RECORD).next_multiple_of(4096);
+const UNFINISHED: usize = LONGEST_RECORD.next_multiple_of(4096);
+
+const fn rings_at(stream: usize) -> usize {
+    UNFINISHED_AT + UNFINISHED + stream * (RING + WIDE_RING)
+}
 
 const fn size_for(streams: usize) -> usize {
-    RINGS_AT + streams * (RING + WIDE_RING)
+    rings_at(streams) + UNFINISHED
 }
 
 /// Where a rank maps its lanes, away from the program's own mappings and from its link.
@@ -62,8 +67,8 @@ pub struct Stream {
     /// What all its pieces may cost together, which is zero until the receiver has the lane. A sender on another machine
     /// has been told the second figure.
     credit: Line<[AtomicU64; 2]>,
-    /// Nonzero once frames go to the wide ring, and nonzero if the receiver can read the sender's log.
-    modes: Line<[AtomicU32; 2]>,
+    /// Nonzero once frames go to the wide ring, if the receiver can read the sender's log, and if it reads datagrams.
+    modes: Line<[AtomicU32; 3]>,
     rings: [Positions; 2],
 }
 
@@ -71,8 +76,10 @@ pub struct Stream {
 struct Header {
     outlets: Pages<[Outlet; MOST_STREAMS]>,
     state: Line<AtomicU32>,
-    /// The lock on the socket, which counts and is odd while held, and the length of the unfinished frame.
-    reading: Line<[AtomicU64; 2]>,
+    /// The lock on the socket, which counts and is odd while held, and the length of each [`Path`]'s unfinished record.
+    reading: Line<[AtomicU64; 3]>,
+    /// What has been taken that the sender has not been told of, as datagrams are counted, and the bytes of all that have arrived.
+    datagrams: Line<[AtomicU64; 2]>,
     socket_positions: Line<[[AtomicU64; 2]; MOST_ASKED]>,
     streams: [Stream; MOST_STREAMS],
 }
@@ -103,6 +110,10 @@ impl Stream {
 
     pub(super) fn takes_loans(&self) -> &AtomicU32 {
         &self.modes.0[1]
+    }
+
+    pub(super) fn takes_datagrams(&self) -> &AtomicU32 {
+        &self.modes.0[2]
     }
 
     pub(super) fn widen(&self) {
@@ -158,6 +169,16 @@ impl LaneMemory {
         &self.header().socket_positions.0[socket]
     }
 
+    #[inline]
+    pub(super) fn unconfirmed(&self) -> &AtomicU64 {
+        &self.header().datagrams.0[0]
+    }
+
+    #[inline]
+    pub(super) fn arrived(&self) -> &AtomicU64 {
+        &self.header().datagrams.0[1]
+    }
+
     /// For a receiver. An outlet has no checksum, and a daemon that believed a wild one would let replay wait for bytes
     /// that were never sent.
     pub(crate) fn protect_outlets(&self) -> io::Result<()> {
@@ -194,7 +215,7 @@ impl LaneMemory {
 
     /// Runs `action` unless another rank is using the socket. On the kernel's own lock, the second to come would sleep.
     pub(super) fn try_locked(&self, action: impl FnOnce()) {
-        let [lock, _] = &self.header().reading.0;
+        let [lock, ..] = &self.header().reading.0;
         let count = lock.load(Relaxed);
         if count.is_multiple_of(2) && lock.compare_exchange(count, count + 1, Acquire, Relaxed).is_ok() {
             action();
@@ -202,24 +223,10 @@ impl LaneMemory {
         }
     }
 
-    /// Likewise lets `read` read the socket. It gets `buffer` and the length of the unfinished frame at its start, and
-    /// returns what is unfinished afterwards.
-    pub(super) fn try_reading(
-        &self,
-        buffer: &mut [u8],
-        read: impl FnOnce(&mut [u8], usize) -> std::ops::Range<usize>,
-    ) {
-        let [_, unfinished] = &self.header().reading.0;
-        self.try_locked(|| {
-            // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
-            let kept =
-                unsafe { std::slice::from_raw_parts_mut(self.start.add(UNFINISHED_AT), LONGEST_RECORD) };
-            let len = LONGEST_RECORD.min(unfinished.load(Relaxed) as usize);
-            buffer[..len].copy_from_slice(&kept[..len]);
-            let rest = read(buffer, len);
-            kept[..rest.len()].copy_from_slice(&buffer[rest.clone()]);
-            unfinished.store(rest.len() as u64, Relaxed);
-        });
+    /// Likewise lets `read` read the sockets.
+    #[inline]
+    pub(super) fn try_reading(&self, read: impl FnOnce(&mut Reading)) {
+        self.try_locked(|| read(&mut Reading(self)));
     }
 
     /// # Safety
@@ -230,7 +237,7 @@ impl LaneMemory {
         let (offset, capacity) = if is_wide { (RING, WIDE_RING) } else { (0, RING) };
         let positions = &self.stream(index).rings[usize::from(is_wide)];
         // SAFETY: that lies within the mapping, and the caller promises the rest.
-        unsafe { Ring::new(positions, self.start.add(size_for(index) + offset), capacity) }
+        unsafe { Ring::new(positions, self.start.add(rings_at(index) + offset), capacity) }
     }
 
     /// The one ring of a logger lane.
@@ -240,6 +247,47 @@ impl LaneMemory {
     pub(super) unsafe fn ask_ring(&self) -> Ring {
         // SAFETY: the caller's promise.
         unsafe { self.ring(0, true) }
+    }
+}
+
+/// The ways by which records come.
+#[derive(Clone, Copy)]
+pub(super) enum Path {
+    Stream,
+    Datagrams,
+}
+
+/// The lock on a lane's sockets.
+pub(super) struct Reading<'a>(&'a LaneMemory);
+
+impl Reading<'_> {
+    fn unfinished(&self, path: Path) -> &AtomicU64 {
+        &self.0.header().reading.0[1 + path as usize]
+    }
+
+    /// `read` gets `buffer` and the length of the unfinished record at its start, and returns what is unfinished afterwards.
+    #[inline]
+    pub fn go_on(
+        &mut self,
+        path: Path,
+        buffer: &mut [u8],
+        read: impl FnOnce(&mut [u8], usize) -> Range<usize>,
+    ) {
+        let at = match path {
+            Path::Stream => UNFINISHED_AT,
+            Path::Datagrams => self.0.size - UNFINISHED,
+        };
+        // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
+        let kept = unsafe { std::slice::from_raw_parts_mut(self.0.start.add(at), LONGEST_RECORD) };
+        let len = LONGEST_RECORD.min(self.unfinished(path).load(Relaxed) as usize);
+        buffer[..len].copy_from_slice(&kept[..len]);
+        let rest = read(buffer, len);
+        kept[..rest.len()].copy_from_slice(&buffer[rest.clone()]);
+        self.unfinished(path).store(rest.len() as u64, Relaxed);
+    }
+
+    pub fn drop_unfinished(&mut self, path: Path) {
+        self.unfinished(path).store(0, Relaxed);
     }
 }
 

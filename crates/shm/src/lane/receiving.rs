@@ -1,9 +1,10 @@
 //! The lanes that bring streams to a rank. While it waits, it reads their sockets for their other receivers too.
 
-use super::frame::{CARRIED, Frame, HEADER, count_carried};
+use super::frame::{CARRIED, Frame, count_carried};
 use super::grant::Socket;
 use super::loan::{CHARGED, Loan};
 use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, WIDE_RING, cost};
+use super::wire::inflow::{Aside, Inflow, LONGEST_READ};
 use super::wire::ring::Rings;
 use crate::carrying::Carrying;
 use crate::ring::{Corrupt, Reader};
@@ -13,10 +14,9 @@ use regrow_protocol::rank::{Arrival, Report};
 use regrow_protocol::{Mark, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
-const LONGEST_READ: usize = 192 << 10;
-/// A lane that has brought this much at once gets a buffer of its own, which saves its frames a copy.
+/// A lane that has brought this much at once has long frames, which should be spared its ring from the start.
 const LONG_READ: usize = 8 << 10;
 /// Beyond this the processor fetches ahead by itself.
 const MOST_PREFETCHED: u64 = 2 << 10;
@@ -37,16 +37,10 @@ struct Lane {
     /// The credit that the sender could have, and what was last put in the lane's memory.
     credit: u64,
     credit_given: u64,
-    connection: Option<Connection>,
+    inflow: Option<Inflow>,
     /// The sender's log, to read [loans](super::loan) from.
     log: Option<Socket>,
     memory: LaneMemory,
-}
-
-struct Connection {
-    socket: Socket,
-    has_ended: bool,
-    rings: Rings,
 }
 
 pub struct IncomingLanes {
@@ -87,7 +81,8 @@ impl IncomingLanes {
     pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
         self.lanes
             .iter()
-            .filter_map(|lane| lane.connection.as_ref().map(|it| &it.socket).or(lane.log.as_ref()))
+            .flat_map(|lane| lane.inflow.as_ref().map_or([lane.log.as_ref(), None], Inflow::sockets))
+            .flatten()
     }
 
     pub fn has_lane_from(&self, source: Rank) -> bool {
@@ -105,8 +100,8 @@ impl IncomingLanes {
     ) {
         // SAFETY: the memory is kept beside the rings. This rank reads its own, and writes only in `try_reading`.
         let (ring, rings) = unsafe { (memory.ring(index, false).reader(), Rings::new(&memory, doorbells)) };
-        let connection = socket.map(|socket| Connection { socket, has_ended: false, rings });
-        if connection.is_some() {
+        let inflow = socket.map(|socket| Inflow::new(socket, rings, index));
+        if inflow.is_some() {
             self.buffer.resize(LONGEST_READ, 0);
         }
         memory.stream(index).takes_loans().store(log.is_some().into(), Relaxed);
@@ -121,7 +116,7 @@ impl IncomingLanes {
             is_blocked: false,
             credit: FIRST_CREDIT,
             credit_given: 0,
-            connection,
+            inflow,
             log,
             memory,
         };
@@ -132,9 +127,29 @@ impl IncomingLanes {
 
     /// Their mappings and sockets did not come back.
     pub fn discard_after_restore(self) {
-        self.lanes
-            .into_iter()
-            .for_each(|lane| std::mem::forget((lane.connection.map(|it| it.socket), lane.log, lane.memory)));
+        for lane in self.lanes {
+            lane.inflow.into_iter().for_each(Inflow::discard_after_restore);
+            std::mem::forget((lane.log, lane.memory));
+        }
+    }
+
+    pub fn add_datagrams(&mut self, source: Rank, socket: Socket) {
+        if let Some(Lane { inflow: Some(inflow), memory, .. }) =
+            self.lanes.iter_mut().find(|it| it.source == source)
+        {
+            inflow.set_datagrams(Some(socket), memory);
+            self.list_sockets();
+        }
+    }
+
+    /// Closes one socket of datagrams. Says whether there was any.
+    pub fn close_datagrams(&mut self) -> bool {
+        let mut inflows =
+            self.lanes.iter_mut().filter_map(|lane| Some((lane.inflow.as_mut()?, &lane.memory)));
+        let Some((inflow, memory)) = inflows.rfind(|(it, _)| it.sockets()[1].is_some()) else { return false };
+        inflow.set_datagrams(None, memory);
+        self.list_sockets();
+        true
     }
 
     /// Closes one sender's log at each step, and gives its lane.
@@ -148,9 +163,9 @@ impl IncomingLanes {
     }
 
     fn list_sockets(&mut self) {
-        let open = self.lanes.iter().enumerate().filter_map(|(index, lane)| {
-            let socket = lane.connection.as_ref().filter(|connection| !connection.has_ended)?.socket.number();
-            Some((PollFd::from_borrowed_fd(fd::inherited(socket), PollFlags::IN), index))
+        let open = self.lanes.iter().enumerate().flat_map(|(index, lane)| {
+            let polled = |it: &Socket| PollFd::from_borrowed_fd(fd::inherited(it.number()), PollFlags::IN);
+            lane.inflow.iter().flat_map(Inflow::polled).map(move |socket| (polled(socket), index))
         });
         (self.polled, self.polled_lanes) = open.unzip();
         self.polled.extend_from_slice(&self.others);
@@ -237,19 +252,18 @@ impl IncomingLanes {
         self.is_poll_refused = ready.is_err();
         if !matches!(ready, Ok(1..)) {
             let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
-            lanes.find(|lane| lane.untold() >= lane.credit_step()).into_iter().for_each(Lane::tell_credit);
+            lanes.find(|lane| lane.owes_credit()).into_iter().for_each(Lane::tell_credit);
         }
         if ready == Ok(0) {
             return;
         }
         let mut has_ended = false;
-        for (_, &index) in self
-            .polled
-            .iter()
-            .zip(&self.polled_lanes)
-            .filter(|(it, _)| ready.is_err() || !it.revents().is_empty())
-        {
-            has_ended |= self.lanes[index].read_socket(&mut self.buffer).is_err();
+        let mut are_ready = self.polled.iter().map(|it| ready.is_err() || !it.revents().is_empty());
+        for sockets in self.polled_lanes.chunk_by(usize::eq) {
+            let ready = [0, 1].map(|it| it < sockets.len() && are_ready.next() == Some(true));
+            if ready != [false; 2] {
+                has_ended |= self.lanes[sockets[0]].read_sockets(ready, &mut self.buffer).is_err();
+            }
         }
         if has_ended {
             self.list_sockets();
@@ -389,33 +403,20 @@ impl Lane {
     }
 
     /// Moves what the socket has into the rings, or for this rank straight into `private`. It fails when the connection has just ended.
-    fn read_socket(&mut self, common: &mut [u8]) -> Result<(), Corrupt> {
-        let Lane { connection: Some(connection), memory, index, ring, private, untaken, .. } = self else {
-            return Ok(());
-        };
-        let has_taken_all = Range::is_empty(untaken);
-        let (buffer, copy) = if has_taken_all && private.len() >= LONG_READ {
-            private.resize(LONGEST_READ, 0);
-            (&mut private[..], None)
-        } else {
-            (common, Some(private))
-        };
-        memory.try_reading(buffer, |buffer, unfinished| {
+    fn read_sockets(&mut self, ready: [bool; 2], buffer: &mut [u8]) -> Result<(), Corrupt> {
+        let Lane { inflow: Some(inflow), memory, ring, private, untaken, .. } = self else { return Ok(()) };
+        inflow.read(ready, memory, buffer, || {
             // While this rank has the lock, nobody adds to its ring. Short frames first give that its pages.
-            let keeps_own = has_taken_all && (copy.is_none() || ring.has_lapped()) && !ring.refresh();
-            let Ok((whole, rest)) = connection.read(memory, *index, keeps_own, buffer, unfinished) else {
-                // Whatever follows a bad frame fails its check, or is a piece with a true position.
-                memory.note_broken();
-                connection.has_ended = true;
-                return 0..0;
-            };
-            if keeps_own {
-                *untaken = 0..whole;
-                copy.into_iter().for_each(|private| copy_to(private, &buffer[..whole]));
-            }
-            rest
-        });
-        if connection.has_ended { Err(Corrupt) } else { Ok(()) }
+            let is_worth_it = private.len() >= LONG_READ || ring.has_lapped();
+            (Range::is_empty(untaken) && is_worth_it && !ring.refresh()).then(|| {
+                *untaken = 0..0;
+                Aside { buffer: private, filled: untaken }
+            })
+        })?;
+        if inflow.owes_confirmation(memory, false) {
+            inflow.tell_credit(memory);
+        }
+        Ok(())
     }
 
     /// Credit is given back in steps of this size. If that takes a write, it is left for a moment with nothing else to do,
@@ -437,7 +438,7 @@ impl Lane {
     fn give_credit(&mut self) {
         self.credit_given = self.credit;
         self.memory.stream(self.index).credit().store(self.credit, Release);
-        if self.connection.is_some() && self.untold() >= 2 * self.credit_step() {
+        if self.inflow.is_some() && self.untold() >= 2 * self.credit_step() {
             self.tell_credit();
         }
     }
@@ -446,20 +447,14 @@ impl Lane {
         self.credit_given.saturating_sub(self.memory.stream(self.index).credit_told().load(Relaxed))
     }
 
-    /// One write does for all the lane's streams.
+    /// Whether a moment with nothing else to do should be used for that.
+    fn owes_credit(&self) -> bool {
+        self.untold() >= self.credit_step()
+            || self.inflow.as_ref().is_some_and(|it| it.owes_confirmation(&self.memory, true))
+    }
+
     fn tell_credit(&self) {
-        let Some(Connection { socket, rings, .. }) = &self.connection else { return };
-        self.memory.try_locked(|| {
-            let mut frames = [[0; HEADER]; MOST_STREAMS];
-            for (index, frame) in frames.iter_mut().enumerate().take(rings.streams()) {
-                let credit = self.memory.stream(index).credit().load(Acquire);
-                self.memory.stream(index).credit_told().store(credit, Relaxed);
-                *frame = Frame::new(index, credit, &[]).header();
-            }
-            if !socket.send_frames(&self.memory, frames[..rings.streams()].iter().map(|it| [&it[..], &[]])) {
-                self.memory.note_broken();
-            }
-        });
+        self.inflow.iter().for_each(|inflow| inflow.tell_credit(&self.memory));
     }
 }
 
@@ -468,27 +463,4 @@ impl Lane {
 fn copy_to(private: &mut Vec<u8>, frames: &[u8]) {
     private.resize(private.len().max(frames.len()), 0);
     private[..frames.len()].copy_from_slice(frames);
-}
-
-impl Connection {
-    /// Returns how many bytes of whole frames `buffer` begins with, and its part that is unfinished. If it `keeps_own`, the `own` stream's ring gets none of the others.
-    fn read(
-        &mut self,
-        memory: &LaneMemory,
-        own: usize,
-        keeps_own: bool,
-        buffer: &mut [u8],
-        unfinished: usize,
-    ) -> Result<(usize, Range<usize>), Corrupt> {
-        let received = self.socket.receive(memory, buffer, unfinished)?;
-        let (mut rest, mut stirred) = (&buffer[..received.clear], 0u64);
-        while let (unsplit, Some(frame)) = (rest, Frame::split_off(&mut rest, self.rings.streams())?) {
-            self.rings.resume(frame.streams() & !stirred);
-            stirred |= frame.streams();
-            let header = unsplit.first_chunk().expect("a frame has a header");
-            self.rings.push(header, &frame, u64::from(keeps_own) << own, memory).map_err(|_| Corrupt)?;
-        }
-        self.rings.wake(stirred & !(1 << own), memory);
-        Ok((received.clear - rest.len(), received.unfinished(rest.len())))
-    }
 }

@@ -7,6 +7,7 @@ use super::frame::{CARRIED, Frame, LONGEST_PIECE, count_carried};
 use super::grant::Socket;
 use super::loan::{CHARGED, Loan, OpenLoan, OpenLoans, SHORTEST_LOAN};
 use super::memory::{FIRST_CREDIT, LaneMemory, RING, WIDE_RING, cost};
+use super::wire::datagrams::PATIENCE;
 use super::wire::ring::Rings;
 use super::wire::tcp::Connection;
 use super::wire::{Broken, Wire};
@@ -98,6 +99,8 @@ pub struct OutgoingLanes {
     is_stirred: bool,
     /// Batching's clock stands still during writes. Otherwise those on one lane would keep another from seeing a burst.
     time_in_writes: Duration,
+    /// When the wires are next to be [tended](Wire::tend).
+    tend_at: Duration,
 }
 
 impl OutgoingLanes {
@@ -110,6 +113,7 @@ impl OutgoingLanes {
             page_size: page_size as usize,
             is_stirred: false,
             time_in_writes: Duration::ZERO,
+            tend_at: Duration::ZERO,
         }
     }
 
@@ -118,7 +122,7 @@ impl OutgoingLanes {
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
-        self.lanes.iter().filter_map(|lane| lane.wire.socket())
+        self.lanes.iter().flat_map(|lane| lane.wire.sockets()).flatten()
     }
 
     pub fn add(
@@ -141,6 +145,44 @@ impl OutgoingLanes {
             None => Box::new(unsafe { Rings::new(&memory, doorbells) }),
         };
         self.lanes.push(Lane { streams, wire, batching, batched: 0, posted: 0, is_busy: false, memory });
+    }
+
+    pub fn add_datagrams(&mut self, to: Rank, socket: Socket) {
+        if let Some((lane, _)) = self.routes[to as usize] {
+            self.lanes[usize::from(lane)].wire.set_datagrams(Some(socket));
+        }
+    }
+
+    /// Closes one socket of datagrams. Says whether there was any.
+    pub fn close_datagrams(&mut self) -> bool {
+        let Some(lane) = self.lanes.iter_mut().rfind(|it| it.wire.sockets()[1].is_some()) else {
+            return false;
+        };
+        lane.wire.set_datagrams(None);
+        (lane.is_busy, self.is_stirred) = (true, true);
+        true
+    }
+
+    /// Call often while waiting or polling in vain.
+    #[inline]
+    pub fn tend(&mut self, now: Duration) {
+        if now >= self.tend_at {
+            self.tend_at = now + PATIENCE / 4;
+            self.tend_all(now);
+        }
+    }
+
+    /// How long the rank may sleep before it must [`tend`](Self::tend).
+    pub fn longest_sleep(&self) -> Duration {
+        if self.lanes.iter().any(|lane| lane.wire.needs_tending()) { PATIENCE } else { Duration::MAX }
+    }
+
+    fn tend_all(&mut self, now: Duration) {
+        for lane in &mut self.lanes {
+            if lane.wire.tend(now) && !matches!(lane.wire.flush(), Ok(true)) {
+                (lane.is_busy, self.is_stirred) = (true, true);
+            }
+        }
     }
 
     /// Their mappings and sockets did not come back.

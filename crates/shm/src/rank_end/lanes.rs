@@ -103,9 +103,23 @@ impl RankEnd {
             self.carrying.marks = SharedMarks::open(memory.as_fd(), self.setup.ranks).ok();
             return Some(());
         }
+        if let Role::DatagramsTo(rank) | Role::DatagramsFrom(rank) = role {
+            // The lane does without if no descriptor is free.
+            let socket = Socket::install(vec![memory], &[], self.descriptors().map(Socket::number));
+            match (socket.and_then(|mut it| it.pop()), role) {
+                (Some(socket), Role::DatagramsTo(_)) => self.sending.add_datagrams(rank, socket),
+                (Some(socket), _) => self.receiving.add_datagrams(rank, socket),
+                (None, _) => {}
+            }
+            return Some(());
+        }
         let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
-        // The daemon counts only sockets. Logs have the descriptors that those leave, and a lane that loses its log is made anew.
+        // The daemon counts only connections. Logs have the descriptors that those leave, and datagrams the rest.
+        while self.descriptors().count() + sockets.len() > lane::MOST_SOCKETS
+            && (self.receiving.close_datagrams() || self.sending.close_datagrams())
+        {}
+        // A lane that loses its log is made anew.
         match (self.descriptors().count() + sockets.len()).saturating_sub(lane::MOST_SOCKETS) {
             1.. if matches!(role, Role::Receiver { is_local: true, .. }) => sockets.clear(),
             lacking => self.receiving.close_logs().take(lacking).for_each(LaneMemory::note_broken),
@@ -121,7 +135,7 @@ impl RankEnd {
             }
             Role::Asker => self.loggers.asking = Some(Box::new(AskingLanes::new(memory, sockets)?)),
             Role::Logger => self.loggers.answering.push(AnsweringLane::new(memory, sockets.next()?)),
-            Role::Marks => unreachable!("that is no lane"),
+            Role::Marks | Role::DatagramsTo(_) | Role::DatagramsFrom(_) => unreachable!("that is no lane"),
         }
         Some(())
     }

@@ -108,6 +108,9 @@ impl RankEnd {
         if self.vain_polls == POLLS_OF_A_WAIT {
             self.header().waits[Awaited::Poll].start(crate::clock());
         }
+        if self.vain_polls >= POLLS_OF_A_WAIT {
+            self.sending.tend(crate::clock());
+        }
         self.vain_polls == POLLS_OF_A_LONG_WAIT
     }
 
@@ -159,6 +162,7 @@ impl RankEnd {
             if now - began >= crate::log_growth::LONG_ENOUGH_TO_GROW {
                 self.log_growth.use_wait(&self.mapping, self.setup.page_size as usize);
             }
+            self.sending.tend(now);
             if serves_lanes && self.receiving.found_socket_ready() {
                 self.spin.note_work(began, now);
             }
@@ -185,7 +189,7 @@ impl RankEnd {
     }
 
     fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
-        let most = most.min(self.mind_before_sleeping());
+        let most = most.min(self.mind_before_sleeping()).min(self.sending.longest_sleep());
         self.step_away();
         self.header().rank_doorbell.doze();
         let most = if self.receiving.doze() { most } else { most.min(NAP) };

@@ -147,7 +147,17 @@ impl Writer {
     /// The first half of [`push`](Self::push).
     #[inline(always)]
     pub fn stage<const N: usize>(&mut self, parts: [&[u8]; N]) -> bool {
-        let len = parts.iter().map(|part| part.len()).sum();
+        self.stage_with(parts.iter().map(|part| part.len()).sum(), |mut room| {
+            for part in parts {
+                room.split_off_mut(..part.len()).expect("there is room for all").copy_from_slice(part);
+            }
+            true
+        })
+    }
+
+    /// Likewise stages the `len` bytes that `fill` writes, unless that gives false.
+    #[inline(always)]
+    pub fn stage_with(&mut self, len: usize, fill: impl FnOnce(&mut [u8]) -> bool) -> bool {
         let size = footprint(len);
         assert!(size <= self.ring.capacity / 2, "a record of {len} bytes is too long for its ring");
         let (here, to_end) = self.ring.locate(self.written);
@@ -170,10 +180,8 @@ impl Writer {
             }
             self.ring.accessing(at, size);
             at.cast::<u64>().write(len as u64);
-            at = at.add(PREFIX);
-            for part in parts {
-                at.copy_from_nonoverlapping(part.as_ptr(), part.len());
-                at = at.add(part.len());
+            if !fill(std::slice::from_raw_parts_mut(at.add(PREFIX), len)) {
+                return false;
             }
         }
         self.written = end;

@@ -3,7 +3,7 @@
 use super::numbered;
 use crate::lane::frame::{Frame, HEADER, LONGEST_PIECE};
 use crate::lane::grant::Socket;
-use crate::lane::memory::{ASK_RING, LaneMemory};
+use crate::lane::memory::{ASK_RING, LaneMemory, Path};
 use crate::ring::{Corrupt, Writer};
 use regrow_protocol::Mark;
 use std::ops::Range;
@@ -28,13 +28,15 @@ impl AnsweringLane {
     pub fn answer(&mut self, buffer: &mut Vec<u8>) {
         let AnsweringLane { socket, has_ended, ring, memory } = self;
         buffer.resize(LONGEST_READ, 0);
-        memory.try_reading(buffer, |buffer, unfinished| {
-            read_and_answer(socket, ring, memory, buffer, unfinished).unwrap_or_else(|Corrupt| {
-                // An ask has only what the last one lacked, so none may be answered after one that was lost.
-                memory.stream(0).inlet.close();
-                memory.note_broken();
-                *has_ended = true;
-                0..0
+        memory.try_reading(|reading| {
+            reading.go_on(Path::Stream, buffer, |buffer, unfinished| {
+                read_and_answer(socket, ring, memory, buffer, unfinished).unwrap_or_else(|Corrupt| {
+                    // An ask has only what the last one lacked, so none may be answered after one that was lost.
+                    memory.stream(0).inlet.close();
+                    memory.note_broken();
+                    *has_ended = true;
+                    0..0
+                })
             })
         });
     }
@@ -45,7 +47,7 @@ impl AnsweringLane {
     }
 }
 
-/// Returns the part of `buffer` that is not a whole frame yet.
+/// Returns the part of `buffer` that is not a whole record yet.
 fn read_and_answer(
     socket: &Socket,
     ring: &mut Writer,
@@ -53,14 +55,16 @@ fn read_and_answer(
     buffer: &mut [u8],
     unfinished: usize,
 ) -> Result<Range<usize>, Corrupt> {
-    let received = socket.receive(memory, buffer, unfinished)?;
-    let mut rest = &buffer[..received.clear];
-    if let Some(number) = keep(&mut rest, ring, memory)?
-        && !socket.send_frames(memory, [[&numbered(number, &[]).header()[..], &[]]])
-    {
-        return Err(Corrupt);
-    }
-    Ok(received.unfinished(rest.len()))
+    let mut latest = None;
+    let rest = socket.receive(memory, buffer, unfinished, |record| {
+        let mut asks = record.open()?;
+        latest = keep(&mut asks, ring, memory)?.or(latest);
+        asks.is_empty().then_some(()).ok_or(Corrupt)
+    })?;
+    latest
+        .is_none_or(|number| socket.send_frames(memory, [numbered(number, &[])]))
+        .then_some(rest)
+        .ok_or(Corrupt)
 }
 
 /// Takes the whole asks off `bytes`, and returns the number that may then be answered.

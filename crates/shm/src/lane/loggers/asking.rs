@@ -42,9 +42,8 @@ impl AskingLanes {
     /// Writes the ask that `make` gives, and says whether it has gone to every logger.
     pub fn write<'a>(&mut self, make: impl FnOnce(&mut Asks<Duration>) -> Option<(u64, &'a [u8])>) -> bool {
         let Some((position, bytes)) = make(&mut self.asks).filter(|_| !self.has_ended) else { return false };
-        let header = numbered(position, bytes).header();
         // A socket that is full has not been read for very long.
-        let is_written = |socket: &Socket| socket.send_frames(&self.memory, [[&header[..], bytes]]);
+        let is_written = |socket: &Socket| socket.send_frames(&self.memory, [numbered(position, bytes)]);
         if bytes.len() > LONGEST_PIECE || !self.sockets().all(is_written) {
             self.end();
         }

@@ -1,11 +1,17 @@
-//! The ways by which the frames of a lane leave a rank. What may leave, and when, is decided above them.
+//! The ways by which the frames of a lane leave a rank, which are [`Wire`]s, and by which those from another machine reach its rings,
+//! which is an [`Inflow`](inflow::Inflow). What may leave and be taken, and when, is decided above them.
 
+pub mod datagrams;
+pub mod inflow;
 pub mod ring;
 pub mod tcp;
+#[cfg(all(test, not(loom)))]
+mod tests;
 
 use super::frame::Frame;
 use super::grant::Socket;
 use super::memory::LaneMemory;
+use std::time::Duration;
 
 /// The lane is of no more use. Whatever was posted may or may not have left.
 pub struct Broken;
@@ -32,7 +38,24 @@ pub trait Wire: Send {
         None
     }
 
-    fn socket(&self) -> Option<&Socket>;
+    /// For a wire that can lose frames and repair that by itself. Call now and then while waiting.
+    /// Says whether there is then something to [flush](Self::flush).
+    fn tend(&mut self, _now: Duration) -> bool {
+        false
+    }
+
+    /// If so, the rank must not sleep for long.
+    fn needs_tending(&self) -> bool {
+        false
+    }
+
+    /// The descriptor that it needs, and one that it [can do without](Self::set_datagrams).
+    fn sockets(&self) -> [Option<&Socket>; 2] {
+        [None; 2]
+    }
+
+    /// There may then be something to flush.
+    fn set_datagrams(&mut self, _socket: Option<Socket>) {}
 
     /// Whatever it had outside the heap did not come back.
     fn discard_after_restore(self: Box<Self>);

@@ -2,7 +2,6 @@
 
 use super::{Broken, Wire};
 use crate::lane::frame::{CARRIED, Frame, HEADER};
-use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
 use crate::ring::Writer;
 use crate::sync::fence;
@@ -46,6 +45,17 @@ impl Rings {
         each(streams).for_each(|index| self.0[index].0.iter_mut().for_each(Writer::resume));
     }
 
+    /// That of the ring which this stream is in. A push must follow.
+    #[inline(always)]
+    pub fn writer(&mut self, index: usize, memory: &LaneMemory) -> &mut Writer {
+        let is_wide = memory.stream(index).is_wide();
+        let ring = &mut self.0[index].0[usize::from(is_wide)];
+        if !is_wide {
+            ring.rewind(USUAL_SPAN);
+        }
+        ring
+    }
+
     /// Copies a frame to the ring of each stream that it is for, but for those that have a bit in `skipped`.
     #[inline(always)]
     pub fn push(
@@ -58,12 +68,7 @@ impl Rings {
         for index in each(frame.streams()) {
             let shared = memory.stream(index);
             if skipped >> index & 1 == 0 {
-                let is_wide = shared.is_wide();
-                let ring = &mut self.0[index].0[usize::from(is_wide)];
-                if !is_wide {
-                    ring.rewind(USUAL_SPAN);
-                }
-                ring.push([header, frame.bytes]).then_some(()).ok_or(Broken)?;
+                self.writer(index, memory).push([header, frame.bytes]).then_some(()).ok_or(Broken)?;
             }
             if frame.is_widening() {
                 shared.widen();
@@ -125,10 +130,6 @@ impl Wire for Rings {
 
     fn rings(&mut self) -> Option<&mut Rings> {
         Some(self)
-    }
-
-    fn socket(&self) -> Option<&Socket> {
-        None
     }
 
     fn discard_after_restore(self: Box<Self>) {}
