@@ -27,6 +27,8 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 |---|---|
 | [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
 | [Long messages](long-messages.md) | one sum at each end, wider rings, a sender that stays to ship, and a receiver that reads the sender's log; why the log keeps them from the targets |
+| [Datagrams](datagrams.md) | short writes go by UDP, and TCP repeats them at the first doubt; why not `io_uring` |
+| [The cipher's library](cipher.md) | AWS-LC with AVX-512 and `ring` without; keeping it off the program's heap |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
 | [Lanes over libfabric](libfabric.md) | the provider lives in a proxy process, which needs a core; what an endpoint brings into a rank |
 | [Traffic that does not repeat](irregular-traffic.md) | sends share a write wherever that has saved more time than it has cost |
