@@ -16,6 +16,11 @@ impl Rings for DaemonIo<'_> {
         process.link.ring.read(range, |entry| each(entry.into()));
     }
 
+    fn read_unsafe(&mut self, rank: Rank, range: Range<u64>, mut each: impl FnMut(Stretch)) {
+        let Some(process) = self.rank_process(rank) else { return };
+        process.link.ring.read_unsafe(range, |entry| each(entry.into()));
+    }
+
     fn is_ring_damaged(&mut self, rank: Rank) -> bool {
         self.rank_process(rank).is_none_or(|process| process.link.ring.is_damaged())
     }

@@ -303,6 +303,17 @@ impl Carrier {
         Some(())
     }
 
+    /// A frame with all that is unsafe of what has been kept since this cursor, and one entry for each origin. No stream gets it.
+    /// If it is written to the ring, call [`keep_summary`](Self::keep_summary).
+    pub fn summary(&mut self, cursor: u64) -> Option<&[u8]> {
+        self.scratch.framed = None;
+        self.make_frame(cursor).map(|()| &self.scratch.frame[..])
+    }
+
+    pub fn keep_summary(&mut self, record: Range<u64>) {
+        self.ring_end = record.end;
+    }
+
     /// Enough loggers have all that the frames up to this cursor carried.
     pub fn note_logged(&mut self, cursor: u64) {
         for index in self.safe_in_ring..cursor {

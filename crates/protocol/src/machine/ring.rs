@@ -71,8 +71,11 @@ impl Ring {
     pub fn unsafe_from(&mut self, start: u64, cx: &mut Context<impl World>) -> &[u8] {
         if self.listed.0 != (start..self.end()) {
             let range = start.saturating_sub(self.offset).max(self.state.safe)..self.state.end;
-            let list = self.read(range, |_| true, cx);
-            let list = if start < self.offset { [&self.legacy[..], &list].concat() } else { list };
+            let mut all = Stretches::default();
+            if !range.is_empty() {
+                cx.world.read_unsafe(self.owner.rank, range, |stretch| all.add(stretch));
+            }
+            let list = if start < self.offset { [&self.legacy[..], &all.encode()].concat() } else { all.encode() };
             self.listed = (start..self.end(), list);
         }
         &self.listed.1

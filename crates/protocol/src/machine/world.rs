@@ -102,6 +102,11 @@ pub trait Rings {
         unreachable!("the ring is empty")
     }
 
+    /// The same, but it may leave out what the rank has found to be safe.
+    fn read_unsafe(&mut self, rank: Rank, range: Range<u64>, each: impl FnMut(Stretch)) {
+        self.read_ring(rank, range, each);
+    }
+
     /// Whether the program has written over it, so that what has been read of it may lack something.
     fn is_ring_damaged(&mut self, _rank: Rank) -> bool {
         false

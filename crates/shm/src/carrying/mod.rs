@@ -3,6 +3,7 @@
 pub mod marks;
 pub mod reader;
 pub mod ring;
+mod summary;
 
 use crate::layout::Setup;
 use marks::SharedMarks;
@@ -15,6 +16,7 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
+use summary::Summaries;
 
 /// Away from the program's own mappings, and from the lanes.
 const ASIDE: usize = 0x22ff << 32;
@@ -29,6 +31,7 @@ pub struct Carrying {
     /// They come with the rank's first outgoing lane.
     pub marks: Option<SharedMarks>,
     ring: KeptRing,
+    summaries: Summaries,
 }
 
 impl Carrying {
@@ -40,6 +43,7 @@ impl Carrying {
             has_given_up: false,
             marks: None,
             ring: setup.map_ring(link, ASIDE)?,
+            summaries: Summaries::default(),
         })
     }
 
@@ -133,7 +137,8 @@ impl Carrying {
             let pushed = self.ring.push(news, is_open);
             self.is_full |= pushed == Err(Refusal::Full);
             let Ok(record) = pushed else { return false };
-            self.carrier.keep(frame, record);
+            self.carrier.keep(frame, record.clone());
+            self.summaries.note_record(record.end, &mut self.carrier, &self.ring);
         }
         self.ring.header().from_rank.safe.store(self.carrier.unsafe_from(), Release);
         true

@@ -1,9 +1,10 @@
 //! The daemon's side of a rank's [ring](super::ring). It believes nothing there without a check.
 
 use super::ring::KeptRing;
+use super::summary;
 use crate::layout::Setup;
 use crate::ring::Corrupt;
-use regrow_protocol::carry::{Entry, Safe};
+use regrow_protocol::carry::{Entry, Safe, entries_of};
 use regrow_protocol::machine::{Assurance, RingState};
 use std::io;
 use std::ops::Range;
@@ -46,6 +47,17 @@ impl RingReader {
             Entry::all(record).try_for_each(|entry| entry.map(&mut each).map_err(|_| Corrupt))
         });
         self.is_damaged |= read.is_err();
+    }
+
+    /// The same, with [summaries](super::summary) in place of the records that they stand for.
+    pub fn read_unsafe(&mut self, range: Range<u64>, mut each: impl FnMut(Entry)) {
+        let mut start = range.start;
+        for summary in summary::within(&self.ring, range.clone()) {
+            self.read(start..summary.records.start, &mut each);
+            self.is_damaged |= entries_of(&summary.frame).try_for_each(|entry| entry.map(&mut each)).is_err();
+            start = summary.records.end;
+        }
+        self.read(start..range.end, each);
     }
 
     /// Whether the program has been found to have written over it.

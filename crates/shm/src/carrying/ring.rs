@@ -7,6 +7,7 @@
 //! ```
 //!
 //! Positions only grow, and a record may wrap. The daemon reads only what is unsafe, unless a rank has to be recovered.
+//! The highest bit of a length marks a [summary](super::summary).
 
 use crate::ring::Corrupt;
 use regrow_protocol::carry::Safe;
@@ -21,6 +22,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 pub const HEADER: usize = 4 << 10;
 pub const LARGEST: usize = 32 << 20;
 const PREFIX: usize = 8;
+const IS_SUMMARY: u64 = 1 << 31;
 
 /// The word with the ring's end also counts the seals, and has a bit for a ring that is closed for good.
 const SEAL: u64 = 1 << 50;
@@ -34,6 +36,8 @@ pub struct FromRank {
     /// Where the rank's own receipts end, and how far they can have left it.
     pub made: AtomicU64,
     pub shared: AtomicU64,
+    /// Where its latest summary begins.
+    pub summary: AtomicU64,
 }
 
 #[repr(C, align(128))]
@@ -104,13 +108,23 @@ impl KeptRing {
     /// For the rank. Adds a record, unless `is_admitted` has ceased to be true before the latest [`seal`](Self::seal).
     #[inline]
     pub fn push(&self, entries: &[u8], is_admitted: impl Fn() -> bool) -> Result<Range<u64>, Refusal> {
+        self.push_marked(0, entries, is_admitted)
+    }
+
+    /// For the rank. It has nothing that was not admitted before.
+    pub fn push_summary(&self, summary: &[u8]) -> Result<Range<u64>, Refusal> {
+        self.push_marked(IS_SUMMARY, summary, || true)
+    }
+
+    #[inline]
+    fn push_marked(&self, mark: u64, entries: &[u8], is_admitted: impl Fn() -> bool) -> Result<Range<u64>, Refusal> {
         let Header { from_rank, from_daemon } = self.header();
         let mut word = from_rank.end.load(Acquire);
         let (start, len) = (word & POSITION, (PREFIX + entries.len()) as u64);
         if (start + len).wrapping_sub(from_daemon.freed.load(Acquire)) > self.capacity() {
             return Err(Refusal::Full);
         }
-        self.write(start, &prefix(start, entries));
+        self.write(start, &prefix(start, mark, entries));
         self.write(start + PREFIX as u64, entries);
         while word & CLOSED == 0 && is_admitted() {
             match from_rank.end.compare_exchange(word, word + len, AcqRel, Acquire) {
@@ -137,24 +151,30 @@ impl KeptRing {
         range: Range<u64>,
         mut each: impl FnMut(&[u8]) -> Result<(), Corrupt>,
     ) -> Result<(), Corrupt> {
-        let mut copy = Vec::with_capacity((range.end - range.start) as usize);
-        for (at, len) in self.parts(range.start, (range.end - range.start) as usize) {
-            // SAFETY: `parts` stays within the mapping, and any bytes are valid.
-            copy.extend_from_slice(unsafe { std::slice::from_raw_parts(at, len) });
-        }
+        let copy = self.copy(range.clone());
         let mut rest = &copy[..];
         while !rest.is_empty() {
-            let start = range.end - rest.len() as u64;
-            let (stated, after) = rest.split_first_chunk().ok_or(Corrupt)?;
-            let entries;
-            (entries, rest) =
-                after.split_at_checked(u64::from_le_bytes(*stated) as u32 as usize).ok_or(Corrupt)?;
-            if prefix(start, entries) != *stated {
-                return Err(Corrupt);
+            if let (0, entries) = split_record(range.end - rest.len() as u64, &mut rest).ok_or(Corrupt)? {
+                each(entries)?;
             }
-            each(entries)?;
         }
         Ok(())
+    }
+
+    /// For the daemon. What the summary at `start` holds, and where it ends. `None` unless there is a sound one.
+    pub fn read_summary(&self, start: u64) -> Option<(Vec<u8>, u64)> {
+        let copy = |len| (len <= self.capacity()).then(|| self.copy(start..start + len));
+        let stated = u64::from_le_bytes(copy(PREFIX as u64)?.try_into().ok()?);
+        let len = PREFIX as u64 + stated % IS_SUMMARY;
+        let record = copy(len)?;
+        let (IS_SUMMARY, summary) = split_record(start, &mut &record[..])? else { return None };
+        Some((summary.to_vec(), start + len))
+    }
+
+    fn copy(&self, range: Range<u64>) -> Vec<u8> {
+        let parts = self.parts(range.start, (range.end - range.start) as usize);
+        // SAFETY: `parts` stays within the mapping, and any bytes are valid.
+        parts.map(|(at, len)| unsafe { std::slice::from_raw_parts(at, len) }).concat()
     }
 
     #[inline]
@@ -191,8 +211,18 @@ impl KeptRing {
 
 /// Neither zeros nor a record of the last time round pass for a record.
 #[inline]
-fn prefix(position: u64, entries: &[u8]) -> [u8; PREFIX] {
-    (entries.len() as u64 | regrow_crc::crc(position | 1 << 63, entries) << 32).to_le_bytes()
+fn prefix(position: u64, mark: u64, entries: &[u8]) -> [u8; PREFIX] {
+    let sum = regrow_crc::crc(position | 1 << 63, entries) ^ mark;
+    (entries.len() as u64 | mark | sum << 32).to_le_bytes()
+}
+
+/// The mark and the contents of the record with which `bytes` begin, at `position`. `None` if it is damaged.
+fn split_record<'a>(position: u64, bytes: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
+    let (&stated, rest) = bytes.split_first_chunk()?;
+    let word = u64::from_le_bytes(stated);
+    let (mark, (record, rest)) = (word & IS_SUMMARY, rest.split_at_checked((word % IS_SUMMARY) as usize)?);
+    *bytes = rest;
+    (prefix(position, mark, record) == stated).then_some((mark, record))
 }
 
 impl Drop for KeptRing {
