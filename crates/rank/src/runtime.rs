@@ -399,9 +399,9 @@ impl Runtime {
         if self.link.daemon().is_some_and(|daemon| daemon.note_poll(missed)) {
             self.describe_wait(Some(&query));
         }
-        if self.misses_in_a_row > EAGER_POLLS {
+        if let Some(daemon) = self.link.daemon().filter(|_| self.misses_in_a_row > EAGER_POLLS) {
             // What it polls for has to come through a daemon, which may need this core.
-            rustix::thread::sched_yield();
+            daemon.offer_core(regrow_shm::clock());
         }
         Ok(answer)
     }

@@ -10,6 +10,7 @@ mod board;
 mod carrying;
 #[expect(unsafe_code, reason = "reads shared memory")]
 mod daemon_end;
+mod displacement;
 mod doorbell;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;

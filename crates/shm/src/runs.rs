@@ -67,6 +67,7 @@ impl Cutter {
     }
 }
 
+#[inline]
 fn split_off(span: &mut Span, most: u32) -> Span {
     let first = Span { len: span.len.min(most), ..*span };
     *span = Span { page: span.page, offset: span.offset + first.len, len: span.len - first.len };

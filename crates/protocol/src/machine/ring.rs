@@ -75,7 +75,8 @@ impl Ring {
             if !range.is_empty() {
                 cx.world.read_unsafe(self.owner.rank, range, |stretch| all.add(stretch));
             }
-            let list = if start < self.offset { [&self.legacy[..], &all.encode()].concat() } else { all.encode() };
+            let list =
+                if start < self.offset { [&self.legacy[..], &all.encode()].concat() } else { all.encode() };
             self.listed = (start..self.end(), list);
         }
         &self.listed.1

@@ -117,7 +117,12 @@ impl KeptRing {
     }
 
     #[inline]
-    fn push_marked(&self, mark: u64, entries: &[u8], is_admitted: impl Fn() -> bool) -> Result<Range<u64>, Refusal> {
+    fn push_marked(
+        &self,
+        mark: u64,
+        entries: &[u8],
+        is_admitted: impl Fn() -> bool,
+    ) -> Result<Range<u64>, Refusal> {
         let Header { from_rank, from_daemon } = self.header();
         let mut word = from_rank.end.load(Acquire);
         let (start, len) = (word & POSITION, (PREFIX + entries.len()) as u64);

@@ -46,6 +46,7 @@ const BROKEN: u32 = 1;
 const RETIRED: u32 = 2;
 
 /// What a piece costs of its stream's credit.
+#[inline]
 pub(super) const fn cost(len: usize) -> u64 {
     footprint(HEADER + len) as u64
 }

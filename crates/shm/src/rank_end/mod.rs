@@ -13,6 +13,7 @@ mod tests;
 mod wait;
 
 use crate::carrying::Carrying;
+use crate::displacement::Displacement;
 use crate::fd;
 use crate::holds::Reasons;
 use crate::lane::{IncomingLanes, OutgoingLanes};
@@ -65,6 +66,7 @@ pub struct RankEnd {
     /// Whether the latest send that followed an observation was spared a hold.
     has_carried: bool,
     spin: Spin,
+    displacement: Displacement,
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
     vain_polls: u32,
@@ -134,6 +136,7 @@ impl RankEnd {
             carrying,
             has_carried: false,
             spin: Spin::default(),
+            displacement: Displacement::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
             is_wait_described: false,

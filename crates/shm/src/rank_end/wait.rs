@@ -16,6 +16,8 @@ const POLLS_OF_A_WAIT: u32 = 2;
 const LONG_WAIT: Duration = Duration::from_millis(100);
 const POLLS_OF_A_LONG_WAIT: u32 = 1000;
 
+/// A daemon allows so long a spin only if each rank can have a core.
+const SPIN_ON_OWN_CORE: Duration = Duration::from_millis(1);
 const LOOKS_AT_RINGS: usize = 16;
 /// The longest sleep of a rank that may not be woken for a message which is being written.
 const NAP: Duration = Duration::from_micros(200);
@@ -139,6 +141,7 @@ impl RankEnd {
         self.set_away(!serves_lanes && self.sending.is_stuck());
         self.wake_daemon();
         self.header().waits[awaited].start(began);
+        self.displacement.look(began);
         let (is_in_time, ended) = self.spin_then_sleep(began, deadline, serves_lanes, is_ready);
         self.header().waits[awaited].stop(ended.unwrap_or_else(crate::clock));
         is_in_time
@@ -169,12 +172,18 @@ impl RankEnd {
             let pause = self.spin.pause(began, now, spin);
             match pause {
                 Pause::Spin => self.watch_rings(),
-                Pause::Yield => rustix::thread::sched_yield(),
+                Pause::Yield => self.offer_core(now),
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
             just_now = (pause == Pause::Spin).then_some(now);
         }
         (true, just_now)
+    }
+
+    /// For a rank that has looked in vain until `now`.
+    pub fn offer_core(&mut self, now: Duration) {
+        let spin = Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
+        self.displacement.offer_core(now, spin >= SPIN_ON_OWN_CORE);
     }
 
     /// A whole look takes several times as long as one at the rings, and a message would have to wait for its end.

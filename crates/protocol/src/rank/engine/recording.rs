@@ -93,6 +93,7 @@ impl<B: Buffer> Engine<B> {
         (index, expected)
     }
 
+    #[inline]
     pub(super) fn report_matches(&mut self, port: &mut impl Port) {
         for index in 0..self.mailbox.matches.len() {
             let Match { receive, source, sequence, wildcard, expected, is_foreseen, is_replayed, .. } =

@@ -1,12 +1,11 @@
 //! Cuts a stream into messages, and takes each payload to its receive or keeps it as unexpected.
 
-use super::{Mailbox, OVERHEAD, Peer, Unexpected, peer};
+use super::{Mailbox, OVERHEAD, Peer, Unexpected, accepts, peer};
 use crate::Rank;
 use crate::ids::crc;
 use crate::rank::envelope::{self, Envelope, Header, TRAILER};
 use crate::rank::requests::State;
 use crate::rank::{Arrival, Buffer, ONE_SIDED, Port, Request, Stall, Status};
-use std::collections::VecDeque;
 
 /// An unexpected payload gets room for up to this much at once, rather than being copied whenever it outgrows it.
 const MOST_RESERVED: u64 = 16 << 20;
@@ -148,16 +147,19 @@ impl<B: Buffer> Mailbox<B> {
     /// Takes the first receive that accepts a new message out of its queue. In replay nothing is matched as it arrives.
     #[inline(always)]
     fn take_receive(&mut self, source: Rank, envelope: Envelope) -> Option<Request> {
-        let posted = &self.peers[source as usize].as_ref().filter(|_| self.live)?.posted;
-        let first =
-            |queue: &VecDeque<Request>| match self.accepting(queue.front().into_iter(), envelope).next() {
-                None if queue.len() > 1 => self.accepting(queue.iter(), envelope).next(),
-                front => front,
-            };
-        let (_, request, pattern) = match (first(posted), first(&self.wildcards)) {
-            (Some(named), Some(wildcard)) if wildcard.0 < named.0 => wildcard,
-            (named, wildcard) => named.or(wildcard)?,
+        let posted = &mut self.peers[source as usize].as_mut().filter(|_| self.live)?.posted;
+        let is_first = |request: &mut Request| {
+            self.wildcards.is_empty()
+                && self.requests.posted(*request).is_some_and(|it| accepts(it.1, envelope))
         };
+        posted.pop_front_if(is_first).or_else(|| self.seek_receive(source, envelope))
+    }
+
+    #[inline(never)]
+    fn seek_receive(&mut self, source: Rank, envelope: Envelope) -> Option<Request> {
+        let queues = [&self.peers[source as usize].as_ref()?.posted, &self.wildcards];
+        let firsts = queues.into_iter().filter_map(|queue| self.accepting(queue.iter(), envelope).next());
+        let (_, request, pattern) = firsts.min_by_key(|&(number, ..)| number)?;
         self.unqueue(request, pattern);
         Some(request)
     }

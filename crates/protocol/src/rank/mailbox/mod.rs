@@ -360,7 +360,6 @@ impl<B: Buffer> Mailbox<B> {
         }
     }
 
-    #[inline(always)]
     fn unqueue(&mut self, request: Request, pattern: Pattern) {
         let queue = self.queue(pattern);
         if queue.pop_front_if(|first| *first == request).is_none() {

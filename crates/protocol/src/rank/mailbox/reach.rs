@@ -50,7 +50,7 @@ impl Reach {
         self.most_open
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn includes(&self, source: Rank, sequence: u64) -> bool {
         sequence - ORIGIN < self.collected.get(source as usize).unwrap_or(&0) + self.most_open + self.slack
     }
