@@ -110,6 +110,7 @@ So [the batches](log-growth.md) stay. Stalls of 0.2 s come where the host of a v
 
 - **`testall` is bound by the kernel.** Its receipt is made when the last message has come, and no send may precede its saving. That takes each rank two more writes and reads as an asker, and two as a logger, about 45 us by TCP (calculated).
   So the limit is about 1.27 of protection off. One ask for a whole machine would take a quarter of those, but needs the shared table above.
+  Asking before the program computes, and not at its next send, would hide perhaps 20 us. That needs a hold with no send behind it, which the simulator does not make. Not built.
 - **A poll that finds nothing could be forecast,** since MPI always allows that answer, and replay would never wait in it. That would spare NWChem half of its holds. Not built: a successor would miss until the forecast had run out.
 - **FVCOM's 10 to 13%** is the time for which `MPI_Waitany` held out for its forecast. The program needs all those messages before it goes on, so that is probably time that it would have waited anyway. It was not run again.
 
