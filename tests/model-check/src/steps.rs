@@ -159,6 +159,17 @@ impl Steps {
         })
     }
 
+    /// The rosters after `known` that a machine may hear of. Where checkpoints lean, those are the restarts and the latest.
+    pub fn news(&self, consensus: Id, known: u64) -> impl Iterator<Item = Id> {
+        let rosters = &self.consensus[consensus].rosters;
+        let layout = |input| if let Input::Roster(roster) = &self.inputs[input] { roster.layout } else { 0 };
+        let is_notable =
+            move |at: usize| at + 1 == rosters.len() || layout(rosters[at].1) > layout(rosters[at - 1].1);
+        let news = (1..rosters.len())
+            .filter(move |&at| rosters[at].0 > known && (!self.scenario.leans || is_notable(at)));
+        news.map(|at| rosters[at].1)
+    }
+
     pub fn promise(&mut self, promised: Id, claims: Id) -> Result<Id, Property> {
         *self.promises.entry((promised, claims)).or_insert_with(|| {
             self.promised[promised].with(&self.claims[claims]).map(|next| self.promised.id(next))

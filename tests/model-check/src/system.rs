@@ -121,9 +121,8 @@ impl System {
         for (machine, node) in self.live() {
             if steps.scenario.bystanders_learn || self.is_home(machine, steps) {
                 let known = steps.nodes[node].machine.roster().version;
-                let news =
-                    steps.consensus[self.consensus].rosters.iter().filter(|(version, _)| *version > known);
-                actions.extend(news.map(|&(_, input)| Action::Local { machine, input }));
+                let news = steps.news(self.consensus, known);
+                actions.extend(news.map(|input| Action::Local { machine, input }));
             }
             for rank in 0..steps.scenario.programs.len() as Rank {
                 let Some(process) = steps.nodes[node].state.processes.get(&rank) else { continue };
@@ -284,6 +283,16 @@ impl System {
 
     /// Something that happens at once, because the scenario is brisk.
     fn hurried(&self, steps: &mut Steps) -> Option<Action> {
+        // The sooner a repair counts as over, the more can go wrong.
+        let ends_repair = |&&command: &&Id| {
+            matches!(
+                steps.commands[command],
+                Command::Propose(Proposal::Settled { .. } | Proposal::Repaired { .. })
+            )
+        };
+        if let Some(&command) = self.proposed.iter().find(ends_repair).filter(|_| steps.scenario.leans) {
+            return Some(Action::Decide { command });
+        }
         steps.scenario.is_brisk.then_some(())?;
         let is_due =
             |&&flight: &&Flight| !steps.packet(flight).bears_on_forecasts() && !self.is_idle(flight, steps);

@@ -12,6 +12,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 type Machines = BTreeSet<MachineId>;
 
+/// What goes with the machines on a path. Those of one rack are not told apart once they are too many for k.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Lost {
+    Few(Machines),
+    Rack(String),
+}
+
+/// The checkpoints that are taken to hold, in the order in which the search came to them.
+#[derive(Default)]
+struct Seen {
+    all: BTreeSet<(CheckpointId, Lost)>,
+    order: Vec<(CheckpointId, Lost)>,
+}
+
+/// What has been shown to hold stays so, and is remembered up to this many.
+const MOST_SEEN: usize = 1 << 16;
+
 #[derive(Default)]
 pub struct Leaning {
     /// Each incarnation's machine, and the tails that it began with. A repair answers for what those leave out.
@@ -21,6 +38,7 @@ pub struct Leaning {
     pledges: BTreeMap<(IncarnationId, u64), Machines>,
     racks: BTreeMap<MachineId, String>,
     has_had_few_racks: bool,
+    seen: Seen,
 }
 
 impl Leaning {
@@ -56,19 +74,23 @@ impl Leaning {
                 self.pledges.entry((incarnation_id, number)).or_default().insert(replica);
             }
             Fact::Certifying { incarnation_id, number } => {
-                let revisions = durable.stored(incarnation_id.rank, common);
+                let mut seen = Some(std::mem::take(&mut self.seen))
+                    .filter(|it| it.all.len() < MOST_SEEN)
+                    .unwrap_or_default();
+                let revisions = durable.stored(incarnation_id.rank, common).map(|(id, _)| id);
                 let mut revisions =
-                    revisions.filter(|&(id, _)| (writer(id), id.number) == (incarnation_id, number));
+                    revisions.filter(|&id| (writer(id), id.number) == (incarnation_id, number));
                 ensure!(
-                    revisions.any(|(id, _)| self.holds(
+                    revisions.any(|id| self.holds(
                         id,
-                        &Machines::new(),
-                        &mut Vec::new(),
+                        &Lost::Few(Machines::new()),
+                        &mut seen,
                         durable,
                         common
                     )),
                     "checkpoint {number} of {incarnation_id:?} was certified, and rests on one that is not stored"
                 );
+                self.seen = seen;
             }
             _ => {}
         }
@@ -79,27 +101,38 @@ impl Leaning {
     fn holds(
         &self,
         id: CheckpointId,
-        lost: &Machines,
-        seen: &mut Vec<(CheckpointId, Machines)>,
+        lost: &Lost,
+        seen: &mut Seen,
         durable: &Durable,
         common: &Common,
     ) -> bool {
-        let lost = lost | &Machines::from([self.lives[&writer(id)].0]);
-        let racks = BTreeSet::from_iter(lost.iter().map(|machine| self.racks.get(machine)));
-        let is_survived = lost.len() < common.k().max(2) || racks.len() == 1 && !self.has_had_few_racks;
-        if !is_survived || seen.iter().any(|(known, with)| *known == id && with.is_subset(&lost)) {
+        let Some(lost) = self.lose(lost, self.lives[&writer(id)].0, common) else { return true };
+        if !seen.all.insert((id, lost.clone())) {
             return true;
         }
-        let before = seen.len();
-        seen.push((id, lost.clone()));
+        let before = seen.order.len();
+        seen.order.push((id, lost.clone()));
         let holds = self.leanings(id, durable).all(|(receiver, floor)| {
             let mut supports = self.supports(id.rank, receiver, floor, durable, common);
             supports.any(|support| self.holds(support, &lost, seen, durable, common))
         });
         if !holds {
-            seen.truncate(before);
+            seen.order.drain(before..).for_each(|it| _ = seen.all.remove(&it));
         }
         holds
+    }
+
+    /// `None` if the job need not survive that.
+    fn lose(&self, lost: &Lost, machine: MachineId, common: &Common) -> Option<Lost> {
+        let rack = self.racks.get(&machine).filter(|_| !self.has_had_few_racks);
+        let is_one_rack = match lost {
+            Lost::Rack(own) => rack == Some(own),
+            Lost::Few(few) if few.len() + usize::from(!few.contains(&machine)) < common.k().max(2) => {
+                return Some(Lost::Few(few | &Machines::from([machine])));
+            }
+            Lost::Few(few) => few.iter().all(|other| self.racks.get(other) == rack),
+        };
+        rack.filter(|_| is_one_rack).cloned().map(Lost::Rack)
     }
 
     fn leanings(&self, id: CheckpointId, durable: &Durable) -> impl Iterator<Item = (Rank, u64)> {
