@@ -284,13 +284,11 @@ impl System {
     /// Something that happens at once, because the scenario is brisk.
     fn hurried(&self, steps: &mut Steps) -> Option<Action> {
         // The sooner a repair counts as over, the more can go wrong.
-        let ends_repair = |&&command: &&Id| {
-            matches!(
-                steps.commands[command],
-                Command::Propose(Proposal::Settled { .. } | Proposal::Repaired { .. })
-            )
+        let ends_repair = |&&command: &&Id| match steps.commands[command] {
+            Command::Propose(Proposal::Settled { .. }) => steps.scenario.leans,
+            ref command => matches!(command, Command::Propose(Proposal::Repaired { .. })),
         };
-        if let Some(&command) = self.proposed.iter().find(ends_repair).filter(|_| steps.scenario.leans) {
+        if let Some(&command) = self.proposed.iter().find(ends_repair) {
             return Some(Action::Decide { command });
         }
         steps.scenario.is_brisk.then_some(())?;

@@ -144,9 +144,11 @@ impl Env {
         if let Some(meter) = &mut self.meter {
             meter.count_packet(&packet);
         }
-        let site = end(from).filter(|_| from != to).map(|from| &self.network.sites[from]);
+        let site = end(from).map(|from| &self.network.sites[from]);
         let is_lost = site.is_some_and(|site| match &packet.message {
-            Message::Receipts { .. } | Message::Carried { .. } => self.now < site.loses_batches_until,
+            Message::Receipts { .. } | Message::Carried { .. } => {
+                from != to && self.now < site.loses_batches_until
+            }
             Message::Durability(regrow_protocol::durability::Message::Pledge { pledge, .. }) => {
                 pledge.is_certified && self.now < site.loses_certificates_until
             }

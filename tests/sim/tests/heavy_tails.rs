@@ -39,6 +39,20 @@ fn a_loss_amid_the_deposits_makes_no_rank_store_heavy_tails() {
     job.lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
 }
 
+/// Whoever is lost after its pledge leaves its successor a checkpoint with whole tails to take.
+#[test]
+fn heavy_tails_are_not_pledged_while_a_neighbour_is_slow_to_store() {
+    let limits = Limits { short_tails: 0, longest_tails: 500, ..Limits::default() };
+    let calm = Scenario::calm(Workload::ring(8, 3000), 3);
+    let mut job = Story::new(Scenario { checkpoint_every: SECOND, limits, transfer: 4 * SECOND, ..calm });
+    job.lose_messages(|_, _, it| {
+        assert!(!matches!(it, Message::Durability(durability::Message::Pledge { .. })), "{it:?}");
+        matches!(it, Message::Holding { writer, .. } if writer.incarnation_id.rank == 4)
+    });
+    job.run_for(8 * SECOND).heal().run_until(|job| job.count("certified checkpoints") == 8);
+    assert_eq!(job.count(TOO_LONG), 0);
+}
+
 #[test]
 fn a_loss_just_before_the_certificates_makes_no_survivor_store_heavy_tails() {
     let mut job = stuck_ring();

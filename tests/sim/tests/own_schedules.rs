@@ -163,6 +163,21 @@ fn a_rank_that_is_lost_with_a_sender_that_leans_on_it_jumps_to_its_stored_checkp
 }
 
 #[test]
+fn a_stored_checkpoint_that_a_restarted_rank_may_jump_to_is_made_again_where_it_is_damaged() {
+    let mut job = ring_with_an_uncertified_rank();
+    let vaults = job.holders_of(1);
+    // Its successor cannot get past that checkpoint.
+    job.crash(1).lose_messages(|_, _, it| matches!(it, Message::Payload { .. })).await_incarnation(1, 1);
+    for vault in vaults {
+        job.run_for(SECOND).damage_copies_on(vault).run_until(|job| job.claims_to_lose() < 2);
+        job.run_until(|job| job.claims_to_lose() == 2);
+    }
+    job.lose_machines_of([0]).await_incarnation(1, 2);
+    assert_eq!(job.count("jumps"), 1);
+    job.heal().finish().assert_same_as_failure_free();
+}
+
+#[test]
 fn ranks_that_all_crash_need_no_jump_since_their_logs_are_kept() {
     let mut job = ring_with_an_uncertified_rank();
     job.crash(0).crash(1).crash(2).crash(3).await_incarnation(0, 1).await_incarnation(1, 1);

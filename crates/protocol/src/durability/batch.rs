@@ -68,6 +68,8 @@ pub struct Durability {
     rack_size: u32,
     /// The depth that certifies it.
     needed: Depth,
+    /// Working the depth out takes a look at every stream, so that is done only after news.
+    has_news: bool,
 }
 
 impl Depth {
@@ -107,12 +109,14 @@ impl Durability {
     /// Call again when it has been stored with fewer of those.
     pub fn handle_stored(&mut self, rank: Rank, floors: Positions) {
         self.members.get_mut(&rank).expect("only a member leans").floors = Some(floors);
+        self.has_news = true;
     }
 
     /// A member's checkpoint is durable, or has turned out to lean on nobody before any of it was stored.
     pub fn handle_done(&mut self, rank: Rank) {
         if self.has(rank) {
             self.members.remove(&rank);
+            self.has_news = true;
             self.end_if_over();
         }
     }
@@ -132,11 +136,11 @@ impl Durability {
         }
     }
 
-    /// The receiver's durable checkpoint has the stream up to `taken`. Says whether that is news to a member.
-    pub fn handle_covered(&mut self, Stream { sender, receiver, taken }: Stream) -> bool {
-        let Some(member) = self.members.get_mut(&sender) else { return false };
+    /// The receiver's durable checkpoint has the stream up to `taken`.
+    pub fn handle_covered(&mut self, Stream { sender, receiver, taken }: Stream) {
+        let Some(member) = self.members.get_mut(&sender) else { return };
         let covered = member.covered.entry(receiver).or_default();
-        std::mem::replace(covered, taken.max(*covered)) < taken
+        self.has_news |= std::mem::replace(covered, taken.max(*covered)) < taken;
     }
 
     pub fn handle_notice(&mut self, notice: &Notice, is_from_own_rack: bool) {
@@ -146,11 +150,13 @@ impl Durability {
         for stream in &notice.streams {
             let Some(member) = self.members.get_mut(&stream.sender) else { continue };
             let heard = member.heard.entry(stream.receiver).or_default();
+            let before = *heard;
             if stream.taken > heard.0 {
                 *heard = (stream.taken, depth);
             } else if stream.taken == heard.0 {
                 heard.1 = heard.1.each(depth, u32::max);
             }
+            self.has_news |= *heard != before;
             if is_from_own_rack {
                 self.rack_size = self.rack_size.max(notice.rack_size);
             }
@@ -160,7 +166,7 @@ impl Durability {
     /// Says whether there is a new [`notice`](Self::notice) to send. Call before `poll_certificate`.
     pub fn poll_depth(&mut self, reach: Reach) -> bool {
         let is_stored = !self.members.is_empty() && self.members.values().all(|it| it.floors.is_some());
-        if !is_stored || self.is_certified {
+        if !std::mem::take(&mut self.has_news) || !is_stored || self.is_certified {
             return false;
         }
         self.rack_size = self.rack_size.max(reach.rack_size);

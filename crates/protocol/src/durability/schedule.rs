@@ -6,6 +6,7 @@
 //!
 //! A rank that is still storing its last checkpoint would join late, and pause all that it is coupled to a second time. So it asks
 //! for a *delay*, which spreads in the same way among those that captured with it. Only a full log overrides that.
+//! Those with heavy tails also put off their pledges meanwhile, which would otherwise wait that long for their certificates.
 
 use crate::Time;
 use serde::{Deserialize, Serialize};
@@ -15,9 +16,10 @@ use std::time::Duration;
 const MOST_CALLS_JOINED: u32 = 4;
 /// It joins one that is for a log only in this last fraction of its interval.
 const NEARLY_DUE: u32 = 8;
-/// A delay is for this fraction of the time that the deposit has taken, so a slow one needs few.
+/// A delay is for this fraction of the time that the deposit has taken so far. A quicker one needs none.
 const DELAY: u32 = 4;
 const SHORTEST_DELAY: Duration = Duration::from_millis(250);
+const LONGEST_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Hint {
@@ -78,7 +80,7 @@ impl Calls {
     /// Its own deposit has taken this long so far.
     pub fn note_deposit(&mut self, taken: Duration, now: Time) {
         if taken >= SHORTEST_DELAY * DELAY {
-            self.hear_delay(self.joined.number, taken / DELAY, now);
+            self.hear_delay(self.joined.number, LONGEST_DELAY.min(taken / DELAY), now);
         }
     }
 

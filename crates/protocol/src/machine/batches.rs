@@ -89,8 +89,9 @@ impl Batches {
 
     fn advance_ranks(&mut self, slots: &mut Slots, cx: &mut Context<impl World>) {
         let is_urgent = hosted_ranks_mut(slots).any(|it| it.is_urgent());
-        let may_pledge =
-            !hosted_ranks_mut(slots).any(|it| it.is_storing_for_batch() || !is_urgent && it.is_joining(cx));
+        let may_pledge = !hosted_ranks_mut(slots).any(|it| {
+            it.is_storing_for_batch() || !is_urgent && (it.is_joining(cx) || it.puts_off_pledge(cx))
+        });
         hosted_ranks_mut(slots).for_each(|it| it.advance_checkpoint(&mut self.batch, may_pledge, cx));
     }
 

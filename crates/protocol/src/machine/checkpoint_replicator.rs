@@ -6,6 +6,7 @@
 
 mod placing;
 mod pledging;
+mod promised;
 mod stored;
 
 use super::{Context, Manifest, Peer, World};
@@ -49,6 +50,7 @@ pub struct CheckpointReplicator {
     latest: Option<Stored>,
     /// The durable checkpoint, while the latest is not.
     previous: Option<Stored>,
+    promised: Option<Box<Stored>>,
     /// The latest report to the consensus group, and its number.
     reported: (u64, Shortage),
     /// The latest recount that each member has answered, if it has had any.
@@ -82,6 +84,7 @@ impl CheckpointReplicator {
             members: Arc::new([]),
             latest: None,
             previous: None,
+            promised: None,
             reported: Default::default(),
             recounts: BTreeMap::new(),
             durable: None,
@@ -190,6 +193,7 @@ impl CheckpointReplicator {
     }
 
     fn store_again(&mut self, basis: Basis, manifest: Arc<Manifest>, cx: &mut Context<impl World>) {
+        self.promise_latest();
         let Some(latest) = &mut self.latest else { return };
         (latest.id.basis, latest.manifest) = (basis, manifest);
         latest.form = Form::Undecided;
@@ -217,7 +221,7 @@ impl CheckpointReplicator {
         self.unanswered.retain(|machine, _| set.members.contains(machine));
         self.losses.retain(|machine, _| set.members.contains(machine));
         self.recounts.retain(|machine, _| set.members.contains(machine));
-        for stored in self.latest.iter_mut().chain(&mut self.previous) {
+        for stored in self.latest.iter_mut().chain(&mut self.previous).chain(self.promised.as_deref_mut()) {
             stored.holders.clear();
             stored.answered.clear();
             stored.attempts.retain(|to, _| set.members.contains(&to.machine));
@@ -239,12 +243,12 @@ impl CheckpointReplicator {
         cx: &mut Context<impl World>,
     ) -> Option<DurableCheckpoint> {
         self.unanswered.remove(&from);
-        let latest = self.latest.as_mut().filter(|_| writer.incarnation_id == self.writer.incarnation_id)?;
-        let attempts = latest.attempts.iter().filter(|(to, _)| to.machine == from);
-        let asked = attempts.map(|(_, attempt)| attempt.at).max();
+        (writer.incarnation_id == self.writer.incarnation_id).then_some(())?;
+        let attempts = self.latest.iter().flat_map(|latest| &latest.attempts);
+        let asked = attempts.filter(|(to, _)| to.machine == from).map(|(_, attempt)| attempt.at).max();
         // A member of an earlier set gives no new copy, but may have lost one that is still counted on.
         let is_member = writer == self.writer && self.members.contains(&from);
-        for stored in self.previous.iter_mut().chain([&mut *latest]) {
+        for stored in self.previous.iter_mut().chain(&mut self.latest).chain(self.promised.as_deref_mut()) {
             let is_heard = is_member || !stored.holders.contains_key(&from);
             if is_heard && stored.note(from, is_member, copies, cx.config.replicas, cx.now) {
                 let losses = self.losses.entry(from).or_default();
@@ -252,6 +256,7 @@ impl CheckpointReplicator {
                 *losses += 1;
             }
         }
+        let latest = self.latest.as_mut()?;
         let Stage::Depositing { since } = latest.stage else { return None };
         if latest.redundancy() < cx.config.replicas {
             return None;
@@ -262,6 +267,7 @@ impl CheckpointReplicator {
             *until = (cx.now + DISGRACE).max(*until);
         }
         latest.stage = Stage::Uncertified;
+        self.promised.take_if(|promised| promised.id.number <= latest.id.number);
         let took = cx.now - asked.unwrap_or(since);
         (self.took, self.trouble) = (Some(took), None);
         (latest.id.basis == Basis::SelfContained).then(|| self.conclude(cx))
@@ -287,8 +293,9 @@ impl CheckpointReplicator {
     }
 
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
-        let has_any =
-            self.previous.is_some() || self.latest.as_ref().is_some_and(|it| it.stage != Stage::Held);
+        let has_any = self.previous.is_some()
+            || self.promised.is_some()
+            || self.latest.as_ref().is_some_and(|it| it.stage != Stage::Held);
         let recounts = self.members.iter().filter_map(|id| Some((id, cx.roster.recounts.get(id)?)));
         let is_recounting =
             has_any && recounts.clone().any(|(id, recount)| self.recounts.get(id) < Some(recount));
@@ -301,8 +308,13 @@ impl CheckpointReplicator {
         }
         // That a new set lacks a checkpoint which is about to be superseded is no reason to copy it.
         let previous = self.previous.take_if(|previous| previous.lacking(k) > 0);
-        let is_short = latest.is_some() || previous.is_some();
+        let promised = self.promised.take_if(|promised| promised.lacking(k) > 0);
+        let is_short = latest.is_some() || previous.is_some() || promised.is_some();
         let interval = if is_short || is_recounting { URGENTLY } else { ROUTINELY };
+        if let Some(mut promised) = promised {
+            self.make_copies(&mut promised, cx);
+            self.promised = Some(promised);
+        }
         if has_any && self.inquired.is_none_or(|inquired| cx.now >= inquired + interval) {
             self.inquire(cx);
         }
@@ -318,11 +330,12 @@ impl CheckpointReplicator {
 
     fn report_shortage(&mut self, recounted: u64, cx: &mut Context<impl World>) {
         let (k, mut shortage) = (cx.config.replicas, Shortage { recounted, ..Shortage::default() });
-        for stored in self.previous.iter().chain(&self.latest).filter(|stored| stored.lacking(k) > 0) {
+        let all = self.previous.iter().chain(&self.latest).chain(self.promised.as_deref());
+        for stored in all.filter(|stored| stored.lacking(k) > 0) {
             shortage.lost_on.extend(stored.lost_on.keys());
             shortage.lacking =
                 (shortage.lacking + stored.lacking(k) as u32).min(shortage.lost_on.len() as u32);
-            if stored.stage == Stage::Durable {
+            if stored.stage == Stage::Durable && Some(stored.id) == self.durable {
                 shortage.kept_on.clone_from(&stored.kept_on);
             }
         }
@@ -350,8 +363,9 @@ impl CheckpointReplicator {
 
     fn inquire(&mut self, cx: &mut Context<impl World>) {
         self.inquired = Some(cx.now);
-        for &member in self.members.iter() {
-            self.unanswered.entry(member).or_insert(cx.now);
+        self.members.iter().for_each(|&member| _ = self.unanswered.entry(member).or_insert(cx.now));
+        let earlier = self.promised.iter().flat_map(|promised| promised.kept_on.keys());
+        for &member in self.members.iter().chain(earlier.filter(|it| !self.members.contains(it))) {
             cx.world.send(
                 Peer::Machine(member),
                 &Message::Inquire { writer: self.writer, durable: self.durable },

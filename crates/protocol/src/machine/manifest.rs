@@ -6,7 +6,7 @@ use crate::{Destination, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Manifest {
     /// Replay starts at this position in the rank's receipts.
     pub receipts: u64,

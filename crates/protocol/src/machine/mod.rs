@@ -277,6 +277,7 @@ impl Machine {
                         receipts: Vec::new(),
                         legacy: Vec::new(),
                         pledge: None,
+                        promised: None,
                     };
                     let slot = RankSlot::start(incarnation_id, nothing, &mut self.holder.pool, cx);
                     self.slots.insert(rank, (incarnation_id, slot));

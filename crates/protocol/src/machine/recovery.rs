@@ -46,6 +46,8 @@ pub struct Inheritance {
     pub sealed: Time,
     /// The greatest that the replicas have.
     pub pledge: Option<Pledge>,
+    /// The checkpoint that it is for, if that is later and can be read.
+    pub promised: Option<(CheckpointId, Vec<Holder>)>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is only ever returned")]
@@ -378,7 +380,8 @@ impl Recovery {
             .fold(before, u64::max);
         let sealed = self.sealed.unwrap_or(cx.now);
         let pledge = self.pledge().cloned();
-        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy, sealed, pledge })
+        let promised = self.promised(checkpoint.as_ref().map_or(0, |(id, _)| id.number), cx);
+        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy, sealed, pledge, promised })
     }
 
     fn pledge(&self) -> Option<&Pledge> {

@@ -9,7 +9,7 @@ use super::receipt_buffer::ReceiptBuffer;
 use super::{Context, Peer, World};
 use crate::durability::{self, Pledge};
 use crate::message::{Carrying, Message, OwnEnd, Part, ReceiptLog, ReceiptSpan, Writer};
-use crate::{CheckpointId, CopyId, Incarnation, IncarnationId, Rank, Time};
+use crate::{Basis, CheckpointId, CopyId, Incarnation, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -177,8 +177,11 @@ impl Replica {
     pub fn handle_arrival(&mut self, id: CopyId, cx: &mut Context<impl World>) {
         let incarnation_id =
             IncarnationId { rank: id.checkpoint.rank, incarnation: id.checkpoint.incarnation };
+        // A successor makes again what it may have to jump to. A stray one counts for nothing without its pledge.
+        let may_be_promised = id.checkpoint.basis != Basis::SelfContained && self.writer.is_some();
         if self.copies.contains_key(&id)
-            || self.admits(incarnation_id, cx) && !is_superseded(id.checkpoint, self.durable)
+            || (self.admits(incarnation_id, cx) || may_be_promised)
+                && !is_superseded(id.checkpoint, self.durable)
         {
             self.copies.insert(id, Copy::of_stored(id, cx));
             self.tell_writer(cx);

@@ -89,6 +89,14 @@ impl HostedRank {
         }
     }
 
+    /// If it were lost between its pledge and its certificate, its successor would have to store heavy tails. A neighbour that
+    /// is still depositing would make that time long.
+    pub fn puts_off_pledge(&self, cx: &Context<impl World>) -> bool {
+        self.leaning.stage == Stage::Storing
+            && self.schedule.calls.is_delayed(cx.now)
+            && self.has_heavy_tails(cx)
+    }
+
     fn join(&mut self, batch: &mut Durability, cx: &mut Context<impl World>) {
         let bytes = self.tails_to_ranks().map(|(_, tail, _)| tail.bytes()).sum();
         let is_worthwhile = match self.leaning.cut {

@@ -123,7 +123,8 @@ impl HostedRank {
         pool: &mut Pool,
         cx: &mut Context<impl World>,
     ) -> Option<HostedRank> {
-        let Inheritance { checkpoint, durable, base, receipts, legacy, sealed, pledge } = inheritance;
+        let Inheritance { checkpoint, durable, base, receipts, legacy, sealed, pledge, promised } =
+            inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
         let adopted = checkpoint.map(|(id, manifest)| {
@@ -222,6 +223,13 @@ impl HostedRank {
         hosted_rank.follow_racks(cx);
         hosted_rank.hold(Held::Deliveries(deliveries));
         hosted_rank.inherit_stderr(&stderr, cx);
+        if let Some((id, holders)) = promised {
+            hosted_rank.checkpoint_replicator.inherit_promised(
+                id,
+                &holders,
+                manifest.cloned().unwrap_or_default(),
+            );
+        }
         if let Some((id, manifest)) = adopted {
             hosted_rank.checkpoint_replicator.hold(id, manifest);
             hosted_rank.hold(Held::Checkpoint);

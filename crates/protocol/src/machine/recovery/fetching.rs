@@ -142,10 +142,7 @@ impl Recovery {
         let jump = cx.roster.repairs.jump_of(self.incarnation_id.rank);
         let claimed = claimed.filter(|&id| may_start_from(id, self.pledge(), jump));
         for id in BTreeSet::from_iter(claimed).into_iter().rev() {
-            let usable = self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
-            let holders = Vec::from_iter(usable.flat_map(|(&machine, answer)| {
-                answer.copies_of(id).map(move |share| Holder { machine, share })
-            }));
+            let holders = self.holders(id, passed_over, cx);
             if are_enough(&holders) {
                 return Some(Some((id, holders)));
             }
@@ -159,6 +156,30 @@ impl Recovery {
             }
         }
         Some(None)
+    }
+
+    fn holders(&self, id: CheckpointId, passed_over: Duration, cx: &Context<impl World>) -> Vec<Holder> {
+        let usable = self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
+        Vec::from_iter(
+            usable.flat_map(|(&machine, answer)| {
+                answer.copies_of(id).map(move |share| Holder { machine, share })
+            }),
+        )
+    }
+
+    /// The best stored revision of the pledged checkpoint, if that is later than the one of this number.
+    pub(super) fn promised(
+        &self,
+        number: u64,
+        cx: &Context<impl World>,
+    ) -> Option<(CheckpointId, Vec<Holder>)> {
+        let pledge = self.pledge().filter(|pledge| pledge.number > number)?;
+        let claimed = self.answers.values().flat_map(|answer| &answer.copies).map(|copy| copy.checkpoint);
+        let revisions = BTreeSet::from_iter(claimed.filter(|id| id.number == pledge.number));
+        let revisions = revisions.into_iter().map(|id| (id, self.holders(id, Duration::ZERO, cx)));
+        revisions
+            .filter(|(_, holders)| are_enough(holders))
+            .max_by_key(|(_, holders)| redundancy(holders.iter().map(|it| it.share)))
     }
 
     pub(super) fn has_nothing_to_jump_to(&self, cx: &Context<impl World>) -> bool {
