@@ -15,7 +15,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
 | [Carrying](carrying.md) | the receipts of clock readings ride on lanes until k machines have them; polls and choices once did too |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
-| [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
+| [Log tails](log-tails.md) | checkpoints leave out what receivers have captured; the rounds that first did so are gone |
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Recorded, fenced or doubted](boundary.md) | one rule for all that a job does outside messages, in place of emulating each case |
@@ -69,14 +69,14 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Captures in little memory](little-memory.md) | the daemon moves what staging has no room for to the store, behind the rank |
 | [One budget of memory](memory-budget.md) | each daemon measures what is free, divides the rest by one set of rules, and leaves room for the peaks that it has seen |
-| [Own schedules](own-schedules.md) | durability among neighbours in place of rounds; checked in the model and the simulator, and not yet on in the daemon |
+| [Own schedules](own-schedules.md) | ranks call their neighbours to a checkpoint, and durability is decided among those, in place of rounds |
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
 | [Checkpoints in memory](checkpoints-in-memory.md) | copies stay in a pool of pages where they fit, and the store takes the rest |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
 | [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
-| [Large logs](large-logs.md) | logs take the free memory, and a capture whose round fails is discarded in place of storing them |
+| [Large logs](large-logs.md) | logs take the free memory, and checkpoints avoid storing them |
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
 | [Full stores](full-stores.md) | a machine whose store is full leaves the replica sets, and keeps its ranks |

@@ -1,5 +1,7 @@
 # Log tails: inside each checkpoint, or after receivers' notices
 
+[Own schedules](own-schedules.md) have since replaced the rounds of this entry.
+
 **Decision:** after the notices. Checkpoints are taken in rounds, leave out what their receivers have just captured, and become
 durable together, by a commit. Whole tails remain as the fallback, unless they are [heavy](large-logs.md).
 

@@ -1,8 +1,7 @@
 # Own schedules: durability among neighbours
 
 **Decision:** a checkpoint with short tails becomes durable by a rule among the machines that talk, and no longer by a [round](log-tails.md).
-The rules are in `crates/protocol/src/durability`. The real `Machine` and `Ledger` follow them when `Config::has_own_schedules` is set.
-**Only the simulator sets that so far.** [What remains](#what-remains) lists the steps to the daemon.
+The rules are in `crates/protocol/src/durability`. Rounds are deleted: 6a2ff54b is the last commit that has them.
 
 ## The problem
 
@@ -40,14 +39,49 @@ The study left out ranks that crash alone or are spread over survivors, drains, 
 
 **The price** is that a loss counts against the next for a little longer, as it does until a [sweep](../docs/architecture.md#carrying).
 A rank that crashes and then cannot start on its machine has lost its log, and so counts as a lost machine.
-A machine whose rank crashes in a closed batch stores whole tails until that rank is repaired. That last rule is argued: the search for its bug did not end in 40 s.
+A machine whose rank crashes in a closed batch begins no other batch until that rank is repaired. That last rule is argued: the search for its bug did not end in 40 s.
 
-The schedule has no rule for adopting a neighbour's interval. A busy receiver follows a sender that has captured, which costs a capture's delay for each hop.
+## When to capture
+
+Coupled ranks must pause together. What rounds gave for nothing had to be found again, with nothing central.
+
+| Option | |
+|---|---|
+| Beats on the calendar, with each interval taken from a ladder of halvings. A busy receiver follows a sender that has captured | This was the first design (50d663ca). The ladder takes up to twice as many checkpoints as a filling log needs. Machines on different rungs pause a capture's time apart for each hop, and so do those whose calendars differ. Dropped on paper, and never run in the daemon |
+| The same, with neighbours adopting the shortest rung | It still rounds the interval, and needs a rule for forgetting. Not built |
+| **A call, which a rank sends to its neighbours before it captures, and which they pass on** | chosen. It takes a message's time for each hop, keeps the interval exact, and reads no calendar |
+
+A call goes only along streams that have carried something since their receivers' last checkpoints. So `MPI_Init` couples all ranks until their first, and no longer.
+Calls are numbered like a Lamport clock, so that neighbours that fall due together make one. Telling them apart by their age was the first idea. It needs a slack, and a pair that
+checkpoints faster than that slack would take each other's calls for echoes.
+
+**Slow machines.** On [250 machines](where-the-time-goes.md) a deposit took 12 s at the median and over 60 s at worst. A machine that is still depositing when a call comes would capture later, by itself,
+and each such pause stops the whole coupled job. So a deposit that has taken a second sends *delays* along the same streams, of a quarter of its time so far and 1 s at most. Those that captured with it make no call meanwhile,
+unless a log is full. A deposit that seems stuck sends no more. This is checked in the simulator, and has not been run on real machines.
+
+## Heavy tails
+
+Rounds discarded a capture rather than store [heavy tails](large-logs.md). Here waiting does as well, since a capture's tails only get shorter as its receivers capture later.
+So a sender with heavy tails waits for a receiver that is silent or replaying, and then has it capture. The waits are bounded as before. Nothing is discarded.
+
+Three things made whole logs likelier than in rounds, and were changed:
+
+| What | Now |
+|---|---|
+| A crash voided its machine's closed batch, whose other members all stored whole tails | The crashed member's stored checkpoint stays in the batch, and its leanings go on counting. A crash then commutes with the notices, and the model check passes unchanged |
+| The pledge was sent as the deposit began. A successor owes whatever was pledged, and pays with whole tails | It is sent once the whole batch is stored |
+| A pledge then waits for its certificate as long as the slowest machine of its rack deposits | Ranks with heavy tails put their pledges off while they hear delays. That costs them up to a second of durability, and a wait for the slowest that they captured with |
+
+**What still stands in the way.** A rank that is lost between its pledge and its certificate stores its whole log once, whatever `Limits::longest_tails` says. That time is a few round trips,
+and longer while a log is full or a neighbour is being recovered. Letting such a rank lean needs two pledged checkpoints at once. A jump must then know which of them its sender's certificate saw,
+and a path may visit a machine twice, so it needs a new model. Leaning only within the machine, with a decision of consensus, would save 62% of the tails of eight ranks in a tile (calculated).
+A receiver that captured long before its sender, and is waiting for it, cannot capture again either. The sender then stores what lies between the two.
 
 ## The model check
 
 `tests/model-check/src/neighbours` drives the real `Durability`, `Heir`, `Repairs`, `may_start_from` and `is_kept`. It takes as given that what is on k replicas survives,
-and notices arrive at once. All ranks cut an archive at the same step, so leaning across a cut is left to the simulator. Whole `Machine`s are not searched with own schedules.
+and notices arrive at once. All ranks cut an archive at the same step, so leaning across a cut is left to the simulator.
+The `LEANING` scenarios search two whole `Machine`s, with jumps. They lose every call, and a machine hears only of the rosters that restart a rank and of the latest. Without that last limit the smallest did not end in ten minutes.
 
     cargo test -p regrow-model-check --test own_schedules           # 15 s on eight loaded cores
     cargo run --release -p regrow-model-check OWN_SCHEDULES         # the long runs
@@ -76,14 +110,16 @@ No rank lacked a payload, and every state could finish. Twelve deliberate bugs a
 
 ## The simulator
 
-    cargo run --release -p regrow-sim -- --own-schedules --seeds 0..100000
+    cargo run --release -p regrow-sim -- --jumps --seeds 0..100000
 
-The checkers are the same, with two changes for these runs alone. A tail may leave out what is merely stored, so `halting` is what shows that nobody lacks it.
-And a restarted rank may be restarted once more, until it has captured.
+With rounds, a checker held every tail against what was durable. For own schedules that check was at first simply switched off, and only a later halt would have shown a wrong certificate.
+The checker `leaning` now searches the paths behind each certificate, and holds each restarted rank's log against what is stored. It catches a notice that claims one hop too many, and one that ignores racks.
+Its first version told every subset of a rack apart, and made the runs at scale ten times as long.
 
-Seeds 0 to 22,500 broke no promise, nor did 30 with `--real-control --marathon`, or 1,000 each with `--drains`, `--archives`, `--shares`, `--rebalancing` and `--readings`.
-Of the first 2,500, 637 stored a tail for slow receivers alone, and 60 restored part of a crashed rank's log. **Only 29 of all had a jump,** so the seeds say little about it.
+Random faults gave a jump in 29 of 22,500 seeds. `--jumps` loses some machines' certificates, and then a sender whose checkpoint has just become durable.
 `tests/sim/tests/own_schedules.rs` tells a jump as a story, and also a slow receiver, and a quiet rank beside busy ones.
+
+The figures below are from 50d663ca, where `--own-schedules` chose between the two designs.
 
 More losses than are promised (`--massacre --seeds 0..6000`) never gave a wrong answer:
 
@@ -107,27 +143,19 @@ The busiest machine's messages for each payload, with one rank on each machine a
 A run of 10,000 machines took 10 GiB, and was stopped after nine minutes, before its repair had ended. The notices grow with the size of a rack, since a counter goes up once for each of its machines.
 The restarted rank had replayed after 8.0 to 8.2 s, against 7.2 s with rounds. The cause was not looked for.
 
-## What remains
+## In the daemon
 
-In the daemon:
+A crashed rank's daemon keeps only what the checkpoints that its successor may start from leave out, which is nearly always nothing. Otherwise the old log's memory stays until the successor has started,
+or is repaired if it may jump. The budgets see that memory as taken. A worker checks the kept bytes against the checkpoint's digest first, since a rank may write over its log as it dies.
 
-1. Implement `SenderLogs::keep_log` and `prepend_kept`. A kept log lives beside its successor's until the repair, so the memory budget must count it.
-2. Call `Machine::set_calendar`, and again when the clock is stepped.
-3. Free the staging of a capture that is not pinned, as one is that a restarted rank took too early (`handle_capture`).
-4. Show a jump as part of its recovery in the console and the summary. Add two halts to `docs/halts.md`: those of `check_floor` and `has_nothing_to_jump_to`.
-5. Set `has_own_schedules`.
+Two groups of five machines that never exchange a message, with logs of 256 MiB, on a loaded computer. Each figure is the longest pause of any rank in one run:
 
-In the vault:
+| What befalls one machine of group A | A | B |
+|---|--:|--:|
+| nothing | 0.11 s | 0.07 s |
+| silent for 2 s, eight times | 2.06 | 0.13 |
+| silent, and replaced | 6.19 | 0.10 |
+| killed, and replaced | 3.58 | 0.07 |
+| loses 5% of its packets | 1.48 | 0.06 |
 
-6. Store a longer tail as a segment. `lean_less` and `fall_back` call `repin`, which sends the image again.
-7. Allow three checkpoints of a rank during its repair, and several revisions of one.
-
-In the protocol and the rules:
-
-8. **Honour `Limits::longest_tails`.** Own schedules store whole tails in the end whatever their size, where rounds discard the capture. A pledged capture cannot be discarded, so it has to wait.
-9. Call `spread_duties` from something other than a commit.
-10. Rebuild damaged copies of an inherited stored checkpoint, and of a revision that is being replaced. Neither is watched.
-11. Presume racks where none are named, in `Batches::rack_size`. A job that gains its third rack is safe against a rack's loss only from its next checkpoints.
-12. Have gathers ask as `peers.rs` does. That needs a receipt for each lane peer, and the lost ranks' peers and loggers in the roster until a sweep.
-13. Aim the simulator's faults at jumps, and run the searches of whole `Machine`s with own schedules.
-14. Delete `rounds.rs`, `heavy_tails.rs`, most of `hosted_rank/round.rs`, `Commit`, `GiveUpRound` and `Committed`. `Roster::round` then only counts restarts, and `Basis::Provisional` revisions.
+B took three checkpoints in 35 s beside a quiet A, and three beside a busy one.

@@ -105,7 +105,7 @@ caught! {
     trusting_an_uncertified_checkpoint_is_caught: LEANING, TrustProvisional breaks FreedIsNotNeeded;
     forgetting_a_certificate_is_caught: LEANING, ForgetCertificate breaks DurableIsKept;
     certifying_early_is_caught: LEANING, CertifyEarly breaks FreedIsNotNeeded;
-    falling_back_with_short_tails_is_caught: LEANING, FallBackWithShortTails breaks FreedIsNotNeeded;
+    falling_back_with_short_tails_is_caught: LARGE_IMPATIENT_LEANING, FallBackWithShortTails breaks FreedIsNotNeeded;
     sending_before_a_forecast_is_saved_is_caught: FORECAST_LOST.may_halt(), IgnoreForeseen breaks NewGroundIsNew;
     a_verdict_on_what_has_been_sent_is_caught: FORECAST_LOST.may_halt(), OverlookSent breaks NewGroundIsNew;
     a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerDuringReplay breaks NewGroundIsNew;

@@ -63,6 +63,15 @@ fn a_loss_just_before_the_certificates_makes_no_survivor_store_heavy_tails() {
 }
 
 #[test]
+#[should_panic(expected = "it stores its whole log")]
+fn known_issue_a_rank_that_is_lost_just_before_its_certificate_stores_no_heavy_tails() {
+    let mut job = stuck_ring();
+    job.lose_machines_of([1, 2]).await_incarnation(2, 1).lose_messages(|_, _, _| false);
+    job.run_until(|job| (0..4).all(|rank| job.checkpoints_of(rank) > 0));
+    assert_eq!(job.count(TOO_LONG), 0, "it stores its whole log");
+}
+
+#[test]
 fn a_sender_stores_no_heavy_tail_that_its_receiver_has_yet_to_replay() {
     let mut job = ring();
     job.run_for(SECOND * 3 / 4).lose_messages(|_, _, message| matches!(message, Message::Payload { .. }));
