@@ -18,7 +18,7 @@ const UNSEEN: u32 = 5;
 /// Once checkpoints take less than one part in this many of the time, a longer stall buys nothing worth having.
 const NEGLIGIBLE: u32 = 200;
 /// The time that a replay takes, as a part of the time that the same steps first took.
-const REPLAY: f64 = 0.7;
+const REPLAY: f64 = 0.8;
 /// A new job counts as watched for this long, with half a loss seen. Of those that were tried, this is never far from the best
 /// interval, whether a machine is lost every minute or every six hours. See journal/choosing-the-interval.md.
 const PRIOR_WATCH: Duration = Duration::from_secs(120);
@@ -166,8 +166,8 @@ mod tests {
 
     #[test]
     fn the_interval_balances_checkpoints_against_losses_within_its_bounds() {
-        assert_eq!(chosen(1200, HOUR), (111, IntervalReason::Balanced));
-        assert_eq!(chosen(1200, HOUR / 60), (14, IntervalReason::Balanced));
+        assert_eq!(chosen(1200, HOUR), (103, IntervalReason::Balanced));
+        assert_eq!(chosen(1200, HOUR / 60), (13, IntervalReason::Balanced));
         assert_eq!(chosen(300, 600 * HOUR), (60, IntervalReason::Cheap));
         assert_eq!(chosen(0, 600 * HOUR), (10, IntervalReason::Cheap));
         assert_eq!(chosen(0, HOUR / 3600), (5, IntervalReason::Balanced));
@@ -177,7 +177,7 @@ mod tests {
     #[test]
     fn checkpoints_that_take_long_are_rare_though_they_seem_to_cost_nothing() {
         let slow = Sample { cost: Duration::ZERO, length: Duration::from_secs(20) };
-        assert_eq!([HOUR / 60, HOUR].map(|gap| Interval::choose(slow, gap).ms / 1000), [60, 202]);
+        assert_eq!([HOUR / 60, HOUR].map(|gap| Interval::choose(slow, gap).ms / 1000), [60, 189]);
     }
 
     #[test]
@@ -186,7 +186,7 @@ mod tests {
             Interval::choose(Sample::estimated(mib << 20), time_between_losses(None, 0, Duration::ZERO)).ms
                 / 1000
         };
-        assert_eq!([1, 32, 256, 1024].map(first), [5, 6, 18, 37]);
+        assert_eq!([1, 32, 256, 1024].map(first), [5, 6, 17, 34]);
     }
 
     #[test]

@@ -89,14 +89,15 @@ impl Costs {
         self.0.truncate(SAMPLES);
     }
 
-    /// The lower medians, so a first checkpoint that took new pages counts only until there is a second.
+    /// The lower medians. The first checkpoint takes new pages, and costs about twice as much as later ones.
     pub fn usual(&self) -> Option<Sample> {
         let median = |part: fn(&Sample) -> Duration| {
             let mut parts = Vec::from_iter(self.0.iter().map(part));
             parts.sort();
             parts.get(parts.len().checked_sub(1)? / 2).copied()
         };
-        Some(Sample { cost: median(|it| it.cost)?, length: median(|it| it.length)? })
+        let excess = if self.0.len() == 1 { 2 } else { 1 };
+        Some(Sample { cost: median(|it| it.cost)? / excess, length: median(|it| it.length)? })
     }
 }
 
@@ -161,6 +162,6 @@ mod tests {
             costs.add(Sample { cost: Duration::from_millis(ms), length: Duration::ZERO });
             costs.usual().unwrap().cost.as_millis()
         });
-        assert_eq!(usual, [900, 300, 310, 300, 300, 300]);
+        assert_eq!(usual, [450, 300, 310, 300, 300, 300]);
     }
 }
