@@ -180,7 +180,7 @@ impl Room {
 
     /// The room in the store, once it holds two generations of checkpoints.
     pub fn store_left(&self) -> Option<u64> {
-        let for_copies = if self.limit_of_pool() > 0 { 0 } else { self.generations() };
+        let for_copies = if self.has_pool_for_all() { 0 } else { self.generations() };
         self.store.map(|free| free.saturating_sub(for_copies))
     }
 
@@ -190,18 +190,23 @@ impl Room {
         self.store_left().map(|left| left.saturating_add(in_pool))
     }
 
-    /// What the vault may keep in memory, which is nothing if two generations do not fit. A checkpoint that waits for a disk costs about
-    /// twice as much, so the logs give up as much as half of their part.
+    /// What the vault may keep in memory. That is what the logs do not want. But a checkpoint that waits for a disk costs about twice as much,
+    /// so they give up as much as half of their part, if all copies then fit.
     pub fn limit_of_pool(&self) -> u64 {
         let Some(pool) = self.pool else { return 0 };
         if self.is_store_in_memory {
             return u64::MAX;
         }
-        let part = self.for_logs();
-        let chosen = pool.wanted_by_logs.min(part / 2).max(self.ranks * BASIC_LOG_BUDGET);
-        let limit =
-            part.saturating_sub(self.given_logs().filter(|&it| it <= self.divisible()).unwrap_or(chosen));
-        if self.two_generations() <= limit { limit } else { 0 }
+        let (part, given) = (self.for_logs(), self.given_logs().filter(|&it| it <= self.divisible()));
+        let beside =
+            |logs: u64| part.saturating_sub(given.unwrap_or(logs.max(self.ranks * BASIC_LOG_BUDGET)));
+        let most = beside(pool.wanted_by_logs.min(part / 2));
+        if self.two_generations() <= most { most } else { beside(pool.wanted_by_logs) }
+    }
+
+    /// Whether no copy needs the store, apart from losses.
+    pub fn has_pool_for_all(&self) -> bool {
+        self.limit_of_pool() >= self.two_generations().max(1)
     }
 
     fn two_generations(&self) -> u64 {
@@ -244,6 +249,12 @@ impl Room {
 
     fn generations(&self) -> u64 {
         2u64.saturating_sub(self.checkpoints) * self.generation()
+    }
+
+    /// How much of a generation may have to wait for the disk.
+    pub fn for_disk(&self) -> u64 {
+        let lacking = self.two_generations().saturating_sub(self.limit_of_pool());
+        if self.pool.is_some() { lacking.min(self.generation()) } else { self.generation() }
     }
 
     /// What the store is given in one round of checkpoints, if all machines are like this one.
@@ -374,8 +385,7 @@ impl ForVault {
         let Some(Pool { held, measured, .. }) = pool else { return part };
         let half = part.growth.saturating_add(held) / 2;
         let most_for_copies = if is_store_in_memory { u64::MAX } else { half };
-        let for_copies = if measured <= most_for_copies { most_for_copies } else { 0 };
-        ForVault { for_copies, most_for_copies, ready: measured.min(for_copies).min(half), ..part }
+        ForVault { for_copies: most_for_copies, most_for_copies, ready: measured.min(half), ..part }
     }
 
     /// Transfers get an eighth of what is `usable`.
@@ -443,7 +453,7 @@ mod tests {
             let room = machine(8, state, 8 * (3 * state + 16 * MIB));
             assert!(taken(room) + room.images() <= room.memory, "{room:?}");
             let room = Room { pool: Some(Pool::default()), compressed_part: 0.05, ..room };
-            assert!(room.limit_of_pool() > 0 && taken(room) + room.images() <= room.memory, "{room:?}");
+            assert!(room.has_pool_for_all() && taken(room) + room.images() <= room.memory, "{room:?}");
         }
     }
 
@@ -456,9 +466,12 @@ mod tests {
             pool: Some(Pool { wanted_by_logs, ..Pool::default() }),
             ..machine(8, 256 * MIB, 14 * GIB)
         };
-        let fits = [room(GIB, 1.0), room(9 * GIB, 1.0), room(9 * GIB, 0.4)].map(|it| it.limit_of_pool() > 0);
+        let fits = [room(GIB, 1.0), room(9 * GIB, 1.0), room(9 * GIB, 0.4)].map(|it| it.has_pool_for_all());
         assert_eq!(fits, [true, false, true]);
-        assert_eq!(room(9 * GIB, 1.0).log_pool(), Room { pool: None, ..room(0, 1.0) }.log_pool());
+        assert_eq!(room(20 * GIB, 1.0).log_pool(), Room { pool: None, ..room(0, 1.0) }.log_pool());
+        let partly = Room { state: 384 * MIB, ..room(GIB, 1.0) };
+        assert!(!partly.has_pool_for_all() && partly.limit_of_pool() > partly.generation());
+        assert_eq!(partly.log_pool(), GIB);
     }
 
     #[test]

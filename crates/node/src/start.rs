@@ -113,7 +113,7 @@ pub fn start(
     }
     if description.protection {
         let part = crate::tuner::Available::find().own(|bytes| bytes / description.hosts.len() as u64);
-        crate::tuner::allow_as_spare(part, 1, description, &vault);
+        crate::tuner::allow_as_spare(part, 1, description, false, &vault);
         let (notify, place) = (notify.clone(), store.display().to_string());
         vault.watch_room(move |trouble| notify(Notice::Store(trouble.map(|it| format!("{place}: {it}")))))?;
     }

@@ -103,7 +103,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         let vault = Vault::open(stores.path().join(name.to_string()), credentials.clone(), on_event)?;
         vault.allow(match rest {
             [] => Allowance { buffers: 2 * len, expected: 2 * len, ..Allowance::default() },
-            _ => Allowance { for_copies: u64::MAX, ready: 2 * generation, ..Allowance::default() },
+            _ => Allowance {
+                for_copies: u64::MAX,
+                ready: 2 * generation,
+                makes_ahead: true,
+                ..Allowance::default()
+            },
         });
         let (listener, adopter) = (Listener::bind("127.0.0.1:0".parse()?)?, vault.clone());
         places.push(Place::There(credentials.me, listener.local_addr()));

@@ -35,9 +35,10 @@ impl<'a> BlockWriter<'a> {
         likely: u64,
     ) -> Result<Self, Failure> {
         store.while_open().map_err(|_| Failure::Closed)?;
-        let way = match store.make_room(likely.min(room)) {
-            true => Way::Memory(Pages::new(&store.pool)),
-            false => Way::Disk(Box::new(DiskWriter::new(store, id, kind, room)?)),
+        let new = || Pages::new(&store.pool, likely.min(room));
+        let way = match new().or_else(|| store.store_dir.recycled_files.free(|_| true).then(new)?) {
+            Some(pages) => Way::Memory(pages),
+            None => Way::Disk(Box::new(DiskWriter::new(store, id, kind, room)?)),
         };
         Ok(BlockWriter { store, id, kind, room, index: Index::default(), way })
     }
@@ -71,7 +72,10 @@ impl<'a> BlockWriter<'a> {
 
     pub fn finish(self) -> Result<Arc<StoredFile>, Failure> {
         let home = match self.way {
-            Way::Memory(pages) => Home::Memory(Arc::new(pages)),
+            Way::Memory(mut pages) => {
+                pages.settle(u64::MAX);
+                Home::Memory(Arc::new(pages))
+            }
             Way::Disk(disk) => Home::Disk(Arc::new(disk.finish()?)),
         };
         let mut traffic = self.store.traffic.lock().unwrap();

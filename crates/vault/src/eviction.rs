@@ -8,12 +8,11 @@ use crate::stored_file::{Home, StoredFile};
 use regrow_protocol::CheckpointId;
 
 impl Store {
-    /// Says whether the pool has room for `bytes` more. Superseded copies give way.
-    pub fn make_room(&self, bytes: u64) -> bool {
+    /// Superseded copies give way if the pool lacks room for `bytes` more.
+    pub fn make_room(&self, bytes: u64) {
         if !self.pool.has_room(bytes) || !self.pool.can_grow(bytes) {
             self.store_dir.recycled_files.free(|_| true);
         }
-        self.pool.has_room(bytes)
     }
 
     /// Ends at the first failure, which the watch on the store's room hears of.

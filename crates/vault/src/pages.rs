@@ -11,6 +11,8 @@ const CACHE_LINE: usize = 64;
 /// They go back to the pool with this.
 pub struct Pages {
     pool: Arc<Pool>,
+    /// What is left of the pool's promise.
+    promised: u64,
     chunks: Vec<Chunk>,
     /// Of each block.
     places: Vec<(usize, Range<usize>)>,
@@ -32,8 +34,18 @@ impl Chunk {
 }
 
 impl Pages {
-    pub fn new(pool: &Arc<Pool>) -> Pages {
-        Pages { pool: Arc::clone(pool), chunks: Vec::new(), places: Vec::new() }
+    /// Gives `None` if the pool has no room for what they are `likely` to take.
+    pub fn new(pool: &Arc<Pool>, likely: u64) -> Option<Pages> {
+        let new =
+            || Pages { pool: Arc::clone(pool), promised: likely, chunks: Vec::new(), places: Vec::new() };
+        pool.promise(likely).then(new)
+    }
+
+    /// So many bytes of the promise have been taken, or will not be.
+    pub fn settle(&mut self, bytes: u64) {
+        let settled = bytes.min(self.promised);
+        self.promised -= settled;
+        self.pool.end_promise(settled);
     }
 
     pub fn blocks(&self) -> usize {
@@ -67,6 +79,7 @@ impl Pages {
             if !self.pool.hold(size as u64, has_disk)? {
                 return Ok(None);
             }
+            self.settle(size as u64);
             let small = || Ok(Chunk::Small(vec![0; size].into()));
             let chunk = if size == PAGE { self.pool.page().map(Chunk::Huge) } else { small() };
             let Ok(chunk) = chunk.inspect_err(|_| self.pool.release(size as u64)) else { return Ok(None) };
@@ -83,6 +96,7 @@ impl Pages {
 
 impl Drop for Pages {
     fn drop(&mut self) {
+        self.settle(u64::MAX);
         for chunk in self.chunks.drain(..) {
             self.pool.release(chunk.bytes().len() as u64);
             if let Chunk::Huge(page) = chunk {

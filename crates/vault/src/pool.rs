@@ -18,8 +18,9 @@ pub struct Allowance {
     pub for_copies: u64,
     /// Beyond this, those that are in memory are moved there.
     pub most_for_copies: u64,
-    /// The pages that are to be ready, with those in use.
+    /// The pages that are to be kept ready, with those in use, and whether those that lack are made before they are needed.
     pub ready: u64,
+    pub makes_ahead: bool,
     /// For arriving copies that wait for the disk.
     pub buffers: u64,
     /// The copies that are likely to arrive together.
@@ -36,6 +37,7 @@ impl Default for Allowance {
             for_copies: 0,
             most_for_copies: u64::MAX,
             ready: 0,
+            makes_ahead: false,
             buffers: 0,
             expected: 0,
             is_frugal: false,
@@ -52,6 +54,8 @@ struct State {
     allowed: Allowance,
     /// By copies.
     held: u64,
+    /// What arriving copies are likely to take beyond that.
+    promised: u64,
     /// As buffers.
     lent: u64,
     idle: Vec<Page>,
@@ -72,6 +76,10 @@ impl State {
     fn wanted_idle(&self) -> u64 {
         let Allowance { ready, buffers, expected, .. } = self.allowed;
         ready.saturating_sub(self.held).max(buffers.min(expected))
+    }
+
+    fn lacks_page(&self) -> bool {
+        self.allowed.makes_ahead && self.held + self.idle_bytes() + PAGE as u64 <= self.allowed.ready
     }
 
     fn has_room(&self, bytes: u64) -> bool {
@@ -96,6 +104,18 @@ impl Pool {
     /// Whether copies of so many bytes could come to stay in memory now.
     pub fn has_room(&self, bytes: u64) -> bool {
         self.0.lock().unwrap().has_room(bytes.max(1))
+    }
+
+    /// Says whether a new copy of about so many bytes fits beside those that are arriving, and then counts on it.
+    pub fn promise(&self, bytes: u64) -> bool {
+        let mut state = self.0.lock().unwrap();
+        let fits = state.has_room(state.promised.saturating_add(bytes.max(1)));
+        state.promised += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn end_promise(&self, bytes: u64) {
+        self.0.lock().unwrap().promised -= bytes;
     }
 
     pub fn can_grow(&self, bytes: u64) -> bool {
@@ -172,8 +192,7 @@ impl Pool {
     /// Whether [`tend`](Self::tend) has anything to do.
     pub fn needs_tending(&self) -> bool {
         let state = self.0.lock().unwrap();
-        state.held + state.idle_bytes() + PAGE as u64 <= state.allowed.ready
-            || state.idle_bytes() > 2 * state.wanted_idle() + PAGE as u64
+        state.lacks_page() || state.idle_bytes() > 2 * state.wanted_idle() + PAGE as u64
     }
 
     /// Makes or frees one page, and says whether to go on.
@@ -184,7 +203,7 @@ impl Pool {
             drop(state);
             return surplus.is_some();
         }
-        let is_lacking = state.held + state.idle_bytes() + PAGE as u64 <= state.allowed.ready;
+        let is_lacking = state.lacks_page();
         drop(state);
         let Some(Ok(mut page)) = is_lacking.then(Page::new) else { return false };
         page.touch();
@@ -225,7 +244,12 @@ mod tests {
     fn pages_are_made_ahead_of_the_copies_and_freed_when_those_shrink() {
         let pool = Pool::default();
         for (ready, held, idle) in [(7, 0, 7), (12, 2, 10), (3, 0, 1)] {
-            pool.allow(Allowance { for_copies: u64::MAX, ready: ready * HUGE, ..Default::default() });
+            pool.allow(Allowance {
+                for_copies: u64::MAX,
+                ready: ready * HUGE,
+                makes_ahead: true,
+                ..Default::default()
+            });
             assert!(pool.hold(held * HUGE, true).unwrap() && pool.needs_tending());
             while pool.tend() {}
             assert_eq!(pool.0.lock().unwrap().idle.len(), idle);

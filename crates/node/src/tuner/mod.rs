@@ -16,7 +16,7 @@ mod shortages;
 pub use memory::{Available, available_memory};
 
 use crate::blocking::Pending;
-use crate::cores::on_this_computer;
+use crate::cores::{Cores, on_this_computer};
 use crate::daemon_state::DaemonState;
 use crate::kept_reads::KeptReads;
 use crate::rank_process::RankProcess;
@@ -158,11 +158,7 @@ impl Tuner {
         // Staging is warmed once the ranks have their size.
         let staged: u64 = state.rank_processes.values().map(|it| it.staging.resident()).sum();
         let is_settled = room.checkpoints > 0 || staged >= room.ranks * room.state / 4 * 3;
-        allow_vault(
-            ForVault { ready: if is_settled { part.ready } else { 0 }, ..part },
-            room.generation(),
-            &state.vault,
-        );
+        allow_vault(part, room.for_disk(), is_settled && can_make_ahead(state), &state.vault);
         let (job, estimate) = (state.job.description(), Sample::estimated(room.state));
         // The job's age, since a daemon that has just joined would otherwise checkpoint as if the job were new.
         let watched = job.created.elapsed().unwrap_or_default();
@@ -217,6 +213,7 @@ impl Tuner {
                 available.own(|bytes| bytes / daemons.max(1) as u64),
                 ranks,
                 state.job.description(),
+                can_make_ahead(state),
                 &state.vault,
             );
             self.movers.place(Duration::ZERO, Duration::ZERO, state, now);
@@ -253,17 +250,31 @@ fn time_to_review(available: u64) -> Duration {
 }
 
 /// Also for a daemon that has yet to start its ranks.
-pub fn allow_as_spare(free: u64, ranks: u32, job: &Description, vault: &Vault) {
+pub fn allow_as_spare(free: u64, ranks: u32, job: &Description, makes_ahead: bool, vault: &Vault) {
     let part = ForVault::of_spare(free, ranks.into(), find_pool(job, vault), vault.is_store_in_memory());
-    allow_vault(part, part.buffers, vault);
+    allow_vault(part, part.buffers, makes_ahead, vault);
 }
 
-fn allow_vault(part: ForVault, expected: u64, vault: &Vault) {
+/// A thread that made pages on the ranks' cores would stop the job at each machine's own moment. Deposits make them all at once.
+fn can_make_ahead(state: &DaemonState) -> bool {
+    state.cores != Cores::OneForEachRank
+}
+
+fn allow_vault(part: ForVault, expected: u64, makes_ahead: bool, vault: &Vault) {
     let ForVault { for_copies, most_for_copies, ready, buffers, is_frugal, growth } = part;
     // The daemon maps its ranks' logs too.
     let mappable = getrlimit(Resource::As).current.map_or(u64::MAX, |limit| limit / 8);
     let (for_copies, ready) = (for_copies.min(mappable), ready.min(mappable));
-    vault.allow(Allowance { for_copies, most_for_copies, ready, buffers, expected, is_frugal, growth });
+    vault.allow(Allowance {
+        for_copies,
+        most_for_copies,
+        ready,
+        makes_ahead,
+        buffers,
+        expected,
+        is_frugal,
+        growth,
+    });
 }
 
 fn find_pool(job: &Description, vault: &Vault) -> Option<Pool> {

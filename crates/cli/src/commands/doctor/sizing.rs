@@ -170,7 +170,7 @@ fn check_store(job: &Description, state: State, room: Room, name: &str, disk: Di
     let tails = room.stored_around_loss(job.first_log_budget());
     let at_worst = usually.saturating_add(tails).saturating_add(job.log_spill.saturating_mul(ranks));
     let free = ByteSize(disk.free);
-    let is_needed = room.limit_of_pool() == 0 || !state.is_known;
+    let is_needed = !room.has_pool_for_all() || !state.is_known;
     if is_needed && disk.free < usually {
         let text = format!(
             "{free} is free, and checkpoints need {}. Name a larger disk with --store.",
