@@ -157,11 +157,11 @@ impl Port for Link {
     fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         let first =
             self.lanes.as_mut().and_then(|lanes| lanes.rng.one_in(2).then(|| lanes.take(&mut self.diary))?);
-        let (source, bytes, end) = first
-            .or_else(|| self.take_from_inbox())
-            .or_else(|| self.lanes.as_mut()?.take(&mut self.diary))?;
+        let ((source, bytes, end), is_digested) = (first.zip(Some(true)))
+            .or_else(|| self.take_from_inbox().zip(Some(false)))
+            .or_else(|| self.lanes.as_mut()?.take(&mut self.diary).zip(Some(true)))?;
         *self.taken.entry(source).or_insert(ORIGIN) += bytes.len() as u64;
-        Some(consume(Arrival { source, bytes: &bytes, end, is_digested: false }))
+        Some(consume(Arrival { source, bytes: &bytes, end, is_digested }))
     }
 
     fn append(&mut self, rank: Rank, wanted: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
