@@ -30,6 +30,16 @@ To reach back T at every moment, with a checkpoint every T, takes the messages o
 | Leave freed bytes in their pages until the next capture, if the log is under 256 MiB | The first version. It doubled the main job's logs at an interval of a few seconds, and gave larger ones nothing |
 | **The same for any log, until that would raise its peak by a half** (32 MiB at least, 256 MiB at most) | Chosen. It copies nothing, and stays within the budget. A small log reaches back T, and a larger one T/2 + 3D/2, or less beyond 512 MiB. The bundle says when it is short |
 
+Two ranks that send each other 38 MB/s, as the main job's do, with `--checkpoint-every 3s`. This is the memory of one rank's link, in one run on a loaded computer. Time was not measured.
+
+| | MiB |
+|---|--:|
+| `--bundles off` | 133 |
+| by default, which reaches back at least half an interval | 197 |
+| `--bundle-memory 1GiB`, which reaches back a whole one | 261 |
+
+At first the past was dropped whenever a budget fell, which on a busy machine is often, however much room was left. Now only a want of free pages does that.
+
 The earlier checkpoint costs no room. A vault already kept a superseded file for the next deposit to write over, and now lets it be fetched until then. By then the later checkpoint is a whole interval old.
 
 ## Replaying
@@ -58,4 +68,5 @@ A NaN soon returns to the rank that made it, so the walk may end in a circle, an
 - A model that checks for NaNs less often than it is checkpointed has its cause before the bundle. A capture could report that the invalid flag has just been raised, and have a bundle written then. That needs no past, so it would serve large logs too. Many healthy programs raise the flag, though.
 - A computer with more instruction sets than the job's is refused too, as for any restore.
 - A write-protected input is known only by its digest if it was read before `MPI_Init`, or if there was no room in `JOB/reads`. The replay then needs the original.
+- Under a load of ten runnable threads for each core, one `regrow replay` or `grep` in the tests was once ended by a signal. It did not come again in ten replays, and the cause is unknown.
 - Sources are asked one after another. A rank that hears from thousands may lose the earlier checkpoint meanwhile. No job of more than a few machines was tried.

@@ -242,6 +242,17 @@ fn ranks_of_a_running_job_are_bundled_without_a_restart_and_a_damaged_bundle_is_
 }
 
 #[test]
+fn what_a_rank_printed_into_a_filter_is_shown_by_its_replay() {
+    let (scratch, program) = ring("abort");
+    let script = scratch.path().join("script");
+    fs::write(&script, format!("{} abort | cat", program.path.display())).unwrap();
+    let mut job = Job::run("-n 5", &Program { path: "/bin/sh".into(), args: script.display().to_string() });
+    job.wait_for_line("rank 3 round 0").tell("blow");
+    replay(&job.finish_with(7).file("job/bundles/3"), &[])
+        .assert(7, &["rank 3 has a NaN", "Its sends match"]);
+}
+
+#[test]
 fn a_job_keeps_its_code_if_no_bundle_can_be_written() {
     let mut job = Job::run("-n 5", &Program::new("blowing_up.c", "abort"));
     job.wait_for_line("rank 3 round 0").tell("job/bundles").tell("blow");

@@ -610,8 +610,9 @@ impl Runtime {
             // Its times are another machine's.
             self.hold_out = HoldOut::default();
             self.begin_incarnation(true);
-            // What is left of its script is no part of a replay.
-            if !crate::solo::is_solo() {
+            if crate::solo::is_solo() {
+                crate::solo::go_without_script();
+            } else {
                 self.session(|session| session.lose_script());
             }
             self.join();

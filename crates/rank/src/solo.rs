@@ -1,10 +1,24 @@
 //! A rank that `regrow replay` runs alone, from its bundle.
 
-use regrow_shm::Board;
+use regrow_shm::{Board, fd};
 use rustix::process::{PTracer, Signal};
+use std::mem::ManuallyDrop;
+use std::os::fd::{FromRawFd, OwnedFd};
 
 pub fn is_solo() -> bool {
     Board::inherited().is_some_and(|board| board.solo().is_some())
+}
+
+/// Its script is no part of a replay. So what it printed into a filter of the script's goes straight to the user.
+pub fn go_without_script() {
+    for (stream, output) in [1, 2].into_iter().zip(fd::OUTPUTS) {
+        let link = rustix::fs::readlink(format!("/proc/self/fd/{stream}"), Vec::new());
+        if link.is_ok_and(|it| it.as_bytes().starts_with(b"/memfd:placeholder")) {
+            // SAFETY: it is open, and is only replaced.
+            let mut stream = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(stream) });
+            let _ = rustix::io::dup2(fd::inherited(output), &mut stream);
+        }
+    }
 }
 
 /// Call as an incarnation begins. It stops here if a debugger is to attach.

@@ -195,12 +195,20 @@ impl Log {
 
     /// Says why the log cannot be read back from the disk, if it cannot.
     pub fn tick(&mut self, link: &DaemonEnd, now: Time, patience: Duration) -> Option<&str> {
+        self.give_up_past_if_short(0);
         self.follow_budget(link);
         if let Err(error) = self.scrubber.tick(now) {
             self.reader.failure.get_or_insert_with(|| error.to_string());
         }
         self.reader.tick(patience);
         self.reader.failure.as_deref()
+    }
+
+    /// A budget that falls takes the free pages first. `wanted` more are about to be taken.
+    fn give_up_past_if_short(&mut self, wanted: usize) {
+        if self.past.size() > 0 && self.pool.free.lock().unwrap().len() < wanted + self.pages / 4 {
+            self.past.clear();
+        }
     }
 
     pub fn set_budget(&mut self, bytes: u64) {
@@ -392,11 +400,7 @@ impl Log {
         if self.ready.len() >= wanted && (is_small || is_easy && budget <= self.budget.bytes) {
             return Pressure::None;
         }
-        if self.past.size() > 0
-            && (budget > self.budget.bytes || self.pool.free.lock().unwrap().len() < wanted + self.pages / 4)
-        {
-            self.past.clear();
-        }
+        self.give_up_past_if_short(wanted);
         link.set_log_pages(self.pages as u32);
         let received = received();
         let is_too_far_ahead = self.backlog.saturating_sub(received) > self.most_unreceived;
