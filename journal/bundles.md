@@ -61,6 +61,7 @@ The secrets of the rank's own lanes stay. They open only those sockets, and the 
 ## Following NaNs
 
 Messages have no types. Only the bits that the processor gives a new NaN count, since the integer -1 is a NaN too. Streams have no times either, so the earliest is taken to be that with the most after it.
+Counting bytes once led the walk astray in the coastal example, probably since a few long collectives share the streams of its halos. It now counts messages, and goes on through any source that is within eight of the earliest.
 A NaN soon returns to the rank that made it, so the walk may end in a circle, and then both ranks are bundled.
 
 ## What remains

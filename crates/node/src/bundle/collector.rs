@@ -2,6 +2,7 @@
 
 use super::format::{self, Bundle, Draft, Index, Source, make_directories};
 use super::history::{Account, Origin};
+use super::values::Found;
 use super::wire::{Ask, Call, Stretch, time_left};
 use regrow_job::{Description, InputCheck, JobDir, StoredInput};
 use regrow_protocol::roster::Roster;
@@ -202,34 +203,37 @@ impl<'a> Collector<'a> {
         Ok(())
     }
 
-    /// Follows NaNs back from `rank`, always to the source whose first is earliest. Gives the rank at which that ends, or
-    /// the last two if it goes round in a circle, since a NaN soon comes back to the rank that made it. None if none came.
+    /// Follows NaNs back from `rank`, always to a source whose first is about the earliest. Gives the rank at which that
+    /// ends, and its earliest source if it has one, since a NaN soon comes back to the rank that made it. None if none came.
     pub(super) fn trace_nans(&mut self, rank: Rank, account: &Account) -> Vec<Rank> {
-        let (mut path, mut next) = (vec![rank], self.first_sender_of_nan(rank, account));
-        while let Some(sender) = next {
-            if let Some(first) = path.iter().position(|&it| it == sender) {
-                return path.split_off(first.max(path.len().saturating_sub(2)));
-            }
+        let (mut path, mut senders) = (vec![rank], self.first_senders_of_nans(rank, account));
+        while let Some(&sender) = senders.iter().find(|it| !path.contains(it)) {
             path.push(sender);
-            next = self.account(sender).ok().and_then(|it| self.first_sender_of_nan(sender, &it));
+            senders =
+                self.account(sender).map(|it| self.first_senders_of_nans(sender, &it)).unwrap_or_default();
         }
-        path.split_off((path.len() - 1).max(1))
+        let last = path.pop().filter(|&last| last != rank);
+        last.map(|last| [last].into_iter().chain(senders.first().copied().filter(|&it| it != last)).collect())
+            .unwrap_or_default()
     }
 
-    /// Streams have no times, so the earliest is that with the greatest part of its stream after it.
-    fn first_sender_of_nan(&mut self, to: Rank, account: &Account) -> Option<Rank> {
+    /// Streams have no times, so the earliest is that with the greatest part of its stream after it. It comes first, and
+    /// then those that are too close to tell.
+    fn first_senders_of_nans(&mut self, to: Rank, account: &Account) -> Vec<Rank> {
+        const TOO_CLOSE: u64 = 8;
         let mut from_origin = |origin| -> io::Result<_> {
-            let mut found = Vec::new();
+            let mut all = Vec::new();
             for (from, marks) in account.streams(origin) {
-                let range = marks.start.position..marks.end.position;
-                let len = (range.end - range.start) as f64;
-                let ask = Ask::FirstNan(Stretch { from, to, range });
-                let at: Option<u64> = self.with_call(from, |call| call.ask(&ask))?;
-                found.extend(at.map(|at| (at as f64 / len, from)));
+                let ask =
+                    Ask::FirstNan(Stretch { from, to, range: marks.start.position..marks.end.position });
+                let found: Option<Found> = self.with_call(from, |call| call.ask(&ask))?;
+                all.extend(found.map(|found| (found, from)));
             }
-            Ok(found.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)))
+            Ok(all)
         };
-        account.origins.iter().find_map(|origin| from_origin(origin).ok())?.map(|(_, from)| from)
+        let mut all = account.origins.iter().find_map(|origin| from_origin(origin).ok()).unwrap_or_default();
+        all.sort_by(|a, b| a.0.part(0).total_cmp(&b.0.part(0)));
+        all.iter().take_while(|it| it.0.part(0) <= all[0].0.part(TOO_CLOSE)).map(|it| it.1).collect()
     }
 }
 

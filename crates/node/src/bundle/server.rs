@@ -82,7 +82,7 @@ impl<N: Fn(Notice)> Server<'_, N> {
             Ask::FirstNan(stretch) => self.stream(stretch).and_then(|it| {
                 let read = |at, piece: &mut [u8]| it.read_into(it.range().start + at, piece, blocking);
                 let found = values::find(Wanted::Nan, it.size(), read).map_err(|cause| cause.to_string())?;
-                Ok(encode(&found.map(|found| found.at)))
+                Ok(encode(&found))
             }),
             Ask::Await => unreachable!("it has no answer"),
         };

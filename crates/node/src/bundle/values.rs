@@ -16,16 +16,23 @@ pub enum Wanted {
     Number(f64),
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct Found {
-    /// Where its message begins, among the bytes that were searched.
-    pub at: u64,
     /// Counts from 1.
     pub message: u64,
+    /// In the whole stream.
+    pub messages: u64,
     pub tag: i32,
     /// In that message.
     pub offset: u64,
     pub len: u64,
+}
+
+impl Found {
+    /// How far through the stream it is, if it had been `more` messages later. Bytes would say less, since a few are long.
+    pub fn part(&self, more: u64) -> f64 {
+        (self.message + more) as f64 / self.messages as f64
+    }
 }
 
 impl Wanted {
@@ -104,20 +111,27 @@ pub fn find(
     while at < len && !stream.begins_message(at)? {
         at += 1;
     }
+    let mut first = None;
     while let Some((header, next)) = stream.header(at)? {
         if let Header::Message(envelope) = header {
             message += 1;
-            for done in (0..envelope.len.min(len - at)).step_by(WINDOW as usize) {
+            let mut windows = (0..envelope.len.min(len - at)).step_by(WINDOW as usize);
+            while first.is_none()
+                && let Some(done) = windows.next()
+            {
                 let bytes = stream.bytes(at + SIZE as u64 + done, WINDOW.min(envelope.len - done))?;
-                if let Some(offset) = wanted.position(bytes, envelope.len) {
-                    let (tag, offset, len) = (envelope.tag, done + offset as u64, envelope.len);
-                    return Ok(Some(Found { at, message, tag, offset, len }));
-                }
+                first = wanted.position(bytes, envelope.len).map(|offset| Found {
+                    message,
+                    messages: 0,
+                    tag: envelope.tag,
+                    offset: done + offset as u64,
+                    len: envelope.len,
+                });
             }
         }
         at = next;
     }
-    Ok(None)
+    Ok(first.map(|found| Found { messages: message, ..found }))
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ pub enum Ask {
     },
     /// As much of it as the sender has. It is refused if that lacks its start.
     Stream(Stretch),
-    /// An encoded `Option<u64>`: how far into it the first NaN is.
+    /// An encoded `Option<Found>`.
     FirstNan(Stretch),
     /// Answered only with empty frames, for as long as the daemon waits for bundles to be written.
     Await,

@@ -69,8 +69,7 @@ pub fn senders_of(bundle: &Bundle, number: Option<f64>) -> io::Result<Vec<String
         let Some(found) = values::find(wanted, len, |at, bytes| file.read_exact_at(bytes, at))? else {
             continue;
         };
-        let (values::Found { message, tag, offset, len: size, .. }, part) =
-            (&found, found.at as f64 / len as f64);
+        let (values::Found { message, tag, offset, len: size, .. }, part) = (&found, found.part(0));
         let line = format!(
             "rank {source} sent it in message {message} of the bundle, {:.0}% of the way through: tag {tag}, byte {offset} of {size}",
             100.0 * part
