@@ -25,7 +25,7 @@ pub struct Saved {
     /// Each rank's acts, as far as any checkpoint that has left it.
     checkpointed: BTreeMap<Rank, Vec<Act>>,
     /// By sender, receiver and sequence number: what each incarnation has sent, as its receiver would see it.
-    letters: BTreeMap<(Rank, Rank, u64), BTreeMap<Incarnation, Letter>>,
+    letters: BTreeMap<(Rank, Rank, u64, Incarnation), Letter>,
     /// The latest send on a lane, and how far its rank's own receipts had to be safe for it.
     pub awaited: Option<(IncarnationId, u64)>,
     pub tally: BTreeMap<&'static str, u64>,
@@ -158,11 +158,8 @@ impl Saved {
     fn stated(&mut self, incarnation_id: IncarnationId, count: usize) -> Result<Stated, String> {
         let known = self.lives.get_mut(&incarnation_id).expect("it has started");
         let letters = |source, sequence| {
-            self.letters
-                .get(&(source, incarnation_id.rank, sequence))
-                .into_iter()
-                .flat_map(|it| it.values().copied())
-                .collect()
+            let key = |incarnation| (source, incarnation_id.rank, sequence, incarnation);
+            self.letters.range(key(0)..=key(Incarnation::MAX)).map(|(_, &letter)| letter).collect()
         };
         for sight in known.sights.get(known.stated.len()..count).unwrap_or_default() {
             let Some(end) = known.receipts.of(sight, &letters) else {
@@ -211,8 +208,9 @@ impl Saved {
                 }
             }
             Fact::Noted(incarnation_id, &Entry::Sent(sequence, letter)) => {
-                let sent = self.letters.entry((incarnation_id.rank, letter.peer, sequence)).or_default();
-                sent.insert(incarnation_id.incarnation, Letter { peer: incarnation_id.rank, ..letter });
+                let IncarnationId { rank, incarnation } = incarnation_id;
+                self.letters
+                    .insert((rank, letter.peer, sequence, incarnation), Letter { peer: rank, ..letter });
             }
             Fact::Noted(incarnation_id, &Entry::Wrote(Destination::Stderr, len)) => {
                 let known = self.of(incarnation_id);
