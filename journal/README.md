@@ -56,6 +56,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [The order of threads](order-of-threads.md) | notes say who printed, entered a section or took work next, and hold second threads' random numbers |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
 | [Time that replay loses](lost-time.md) | each reading that replay adds in a parallel region is a doubt |
+| [Early fetches](early-fetches.md) | a spare fetches a suspect's checkpoints while its loss is being confirmed |
 | [Gray machines](gray-machines.md) | a machine that lags behind its fellow replicas is shunned at once, and leaves their sets only if that lasts |
 | [Whom a recovery asks](whom-a-recovery-asks.md) | the loggers and lane peers of the lost ranks, and no barrier in `MPI_Init` |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |

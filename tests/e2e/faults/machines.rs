@@ -1,7 +1,8 @@
 //! Machines vanish with their disks, and with their connections left open.
 
 use super::{ON_DISK, SEVEN};
-use regrow_tests::{Cluster, DiskCall, Job, Program};
+use regrow_tests::{Cluster, DiskCall, Job, Process, Program};
+use rustix::process::Signal;
 
 /// Twice, k-1 machines go at once: the leader of the consensus group, rank 0's, and others. So does the console.
 fn any_may_go(k: usize) {
@@ -176,12 +177,16 @@ fn crash_beside_a_paused_pair(mode: &str) -> Cluster {
         .wait_for_leader()
         .wait_to_see("steps", |status| status.ranks.iter().filter(|it| it.deliveries > 10).count() == 6);
     let stranger = if cluster.leader() == "m3" { "m2" } else { "m3" };
-    cluster.pause(&[stranger]).kill_rank(0);
+    let rank = Process::find(cluster.status().ranks[0].pid.unwrap()).unwrap();
+    cluster.pause(&[stranger]).may_restart([0]);
+    rank.signal(Signal::KILL);
     let before =
         cluster.wait_to_see("the restart", |status| status.ranks[0].incarnation > 0).ranks[1].deliveries;
     if mode == "greet" {
         std::thread::sleep(std::time::Duration::from_secs(3));
-        assert!(cluster.status().ranks[1].deliveries > before + 100, "its peer stands still");
+        let deliveries = cluster.wait_to_see("its peer", |_| true).ranks[1].deliveries;
+        cluster.resume(stranger);
+        assert!(deliveries > before + 100, "its peer stands still");
     }
     let status =
         cluster.wait_to_see("its peer to get on", |status| status.ranks[1].deliveries > before + 100);

@@ -5,6 +5,7 @@ use regrow_protocol::machine::{Config, Limits, Peer, RankEvent, TICK};
 use regrow_protocol::message::{Message, Writer};
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::{Outcome, Receipt};
+use regrow_protocol::roster::{Ailment, Gray};
 use regrow_protocol::{MachineId, ORIGIN};
 use std::time::Duration;
 
@@ -80,4 +81,15 @@ fn loggers_that_have_everything_are_left_in_peace() {
     lone.wait(4 * TICK);
     acknowledge(&mut lone, &[ME, B, C], end);
     assert_eq!(sent_to(B, &lone.wait(Duration::from_secs(5))), []);
+}
+
+#[test]
+fn no_receipt_waits_for_a_gray_logger_and_no_logger_lane_goes_there() {
+    let mut lone = hosting(Limits::default());
+    assert!(!is_hurried(C, &record(&mut lone, 8)));
+    let (end, gray) = (end(&lone), Gray { ailment: Ailment::Lag, is_lasting: false });
+    acknowledge(&mut lone, &[ME, B, C], end);
+    lone.decide(|roster| roster.gray = std::sync::Arc::new([(B, gray)].into()));
+    assert!(is_hurried(C, &record(&mut lone, 8)));
+    assert!(lone.machine.loggers_to_ask(incarnation_id(0)).eq([C]));
 }
