@@ -15,8 +15,6 @@ pub const LONGEST_READ: usize = 192 << 10;
 
 /// More than a window has.
 const MOST_PACKETS: usize = 256;
-/// The connection's records are confirmed too, though rarely, since the sender judges its last run by that.
-const COST_IN_STREAM: u64 = WINDOW / 128;
 
 /// For the holder of the lock.
 #[inline]
@@ -93,10 +91,8 @@ impl Inflow {
             let mut sorter =
                 Sorter { memory, rings, own: *own, aside: aside(), stirred: 0, has_failed: false };
             // Datagrams would be out of turn before the connection's bytes. Any that those repeat are counted before the next confirmation.
-            if is_stream_ready {
-                sorter.read_stream(socket, reading, buffer);
-            }
-            if let Some(datagrams) = datagrams.as_ref().filter(|_| are_datagrams_ready) {
+            let is_stream_empty = !is_stream_ready || sorter.read_stream(socket, reading, buffer);
+            if let Some(datagrams) = datagrams.as_ref().filter(|_| are_datagrams_ready && is_stream_empty) {
                 sorter.read_datagrams(socket, datagrams, reading, buffer);
             }
             sorter.rings.wake(sorter.stirred & !(1 << *own), memory);
@@ -138,16 +134,22 @@ impl Inflow {
 }
 
 impl Sorter<'_> {
-    fn read_stream(&mut self, socket: &Socket, reading: &mut Reading, buffer: &mut [u8]) {
-        let (memory, before) = (self.memory, records::taken(self.memory));
+    /// Says whether that was all that it had.
+    fn read_stream(&mut self, socket: &Socket, reading: &mut Reading, buffer: &mut [u8]) -> bool {
+        let (memory, before, mut is_all) = (self.memory, records::taken(self.memory), true);
         reading.go_on(Path::Stream, buffer, |buffer, unfinished| {
-            let rest = socket.receive(memory, buffer, unfinished, |record| self.sort(record, false));
+            let rest = socket.receive(memory, buffer, unfinished, |record| self.sort(record));
             self.has_failed |= rest.is_err();
-            rest.unwrap_or(0..0)
+            rest.inspect(|rest| is_all = rest.end < buffer.len()).unwrap_or(0..0)
         });
         if records::taken(memory) != before {
             reading.drop_unfinished(Path::Datagrams);
         }
+        // A run of datagrams has ended, and its sender begins no other until it has heard how that went.
+        if (1..WINDOW / 2).contains(&memory.unconfirmed().load(Relaxed)) {
+            memory.unconfirmed().store(WINDOW / 2, Relaxed);
+        }
+        is_all
     }
 
     /// Anybody can send a datagram, and the network may lose one. So whatever is not the next record is dropped, and breaks nothing.
@@ -167,7 +169,8 @@ impl Sorter<'_> {
                 let mut is_new = false;
                 let Ok(rest) = socket.unpack(memory, &mut buffer[..end], |record| {
                     is_new = true;
-                    self.sort(record, true)
+                    add(memory.unconfirmed(), cost(record.len()));
+                    self.sort(record)
                 }) else {
                     return 0..0;
                 };
@@ -183,8 +186,7 @@ impl Sorter<'_> {
     }
 
     #[inline]
-    fn sort(&mut self, record: Record, is_datagram: bool) -> Result<(), Corrupt> {
-        add(self.memory.unconfirmed(), if is_datagram { cost(record.len()) } else { COST_IN_STREAM });
+    fn sort(&mut self, record: Record) -> Result<(), Corrupt> {
         let Sorter { memory, rings, own, aside, stirred, has_failed } = self;
         let mut stir = |rings: &mut Rings, streams: u64| {
             rings.resume(streams & !*stirred);

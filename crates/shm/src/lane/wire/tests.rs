@@ -97,7 +97,7 @@ fn carry(lengths: &[usize], mut fate: impl FnMut() -> Fate) -> usize {
                 as_datagrams += read([false, true]);
             }
         }
-        if inflow.owes_confirmation(&there, false) {
+        if inflow.owes_confirmation(&there, true) {
             inflow.tell_credit(&there);
         }
     }
@@ -112,6 +112,12 @@ fn carry(lengths: &[usize], mut fate: impl FnMut() -> Fate) -> usize {
 fn short_writes_go_on_as_datagrams_for_many_windows() {
     // A thread that loses its core falls back, so one of several tries will do.
     assert!((0..20).any(|_| carry(&[3000; 500], || Fate::Arrives) > 400));
+}
+
+#[test]
+fn datagrams_begin_again_after_a_long_write() {
+    let lengths = Vec::from_iter((1..=600).map(|write| if write % 200 == 0 { 20_000 } else { 3000 }));
+    assert!((0..20).any(|_| carry(&lengths, || Fate::Arrives) > 400));
 }
 
 proptest! {
