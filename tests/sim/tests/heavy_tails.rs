@@ -59,7 +59,7 @@ fn a_loss_just_before_the_certificates_makes_no_survivor_store_heavy_tails() {
     job.lose_machines_of([2]).await_incarnation(2, 1).lose_messages(|_, _, _| false);
     job.run_until(|job| (0..4).all(|rank| job.checkpoints_of(rank) > 0));
     assert_eq!(job.count("checkpoints that fell back"), 0);
-    job.run_until(|job| job.can_lose() == 2).lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
+    job.lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
 }
 
 #[test]

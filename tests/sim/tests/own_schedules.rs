@@ -54,8 +54,8 @@ fn checkpoints_become_durable_without_notices_and_without_a_second_capture() {
     let mut job = stuck_ring();
     job.run_until(|job| job.count("checkpoints that fell back") == 4);
     job.run_until(|job| checkpoints(job, 4).iter().all(|&count| count >= 2));
-    let certified = job.count("certified checkpoints");
-    job.heal().run_until(|job| job.count("certified checkpoints") > certified).lose_machines_of([1, 2]);
+    assert_eq!(job.count("certified checkpoints"), 0);
+    job.heal().run_until(|job| job.count("certified checkpoints") > 0).lose_machines_of([1, 2]);
     job.finish().assert_same_as_failure_free();
 }
 
@@ -96,7 +96,7 @@ fn a_hot_pair_makes_the_others_checkpoint_no_more_often() {
         assert_eq!((job.count("full logs"), job.count("checkpoints that fell back")), (0, 0));
         counts
     });
-    assert!(hot[0] > 20 && hot[2..] == calm[2..] && calm[2] <= 5, "{hot:?} {calm:?}");
+    assert!(hot[0] > 20 && hot[2..] == calm[2..] && (2..=5).contains(&calm[2]), "{hot:?} {calm:?}");
 }
 
 #[test]

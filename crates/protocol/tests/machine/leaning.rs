@@ -98,6 +98,23 @@ fn a_rank_whose_own_log_is_full_does_not_wait_long_for_a_slow_receiver() {
 }
 
 #[test]
+fn a_slow_receiver_is_not_waited_for_while_a_sender_is_stopped() {
+    let mut lone = stored(1 << 20, Limits::default());
+    lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]);
+    assert!(gives_up(lone, Pressure::None, 5));
+}
+
+/// A receiver may announce a later capture than the one that it has stored.
+#[test]
+fn a_notice_of_a_capture_that_has_less_than_was_left_out_certifies_nothing() {
+    let mut lone = stored(1 << 20, Limits::default());
+    let stream = Stream { sender: 0, receiver: 1, taken: mark(LEFT_OUT - 1).position };
+    let notice = Notice { depth: Depth { any: 9, in_rack: 9 }, rack_size: 1, streams: vec![stream] };
+    tell(&mut lone, B, durability::Message::Notice(notice));
+    assert!(!acknowledge(&mut lone, true).contains(&Act::Unpin(0)));
+}
+
+#[test]
 fn a_tail_that_the_stores_have_no_room_for_is_stored_only_after_the_wait_for_machines() {
     let stored = || stored(1 << 20, Limits { longest_tails: 1000, ..Limits::default() });
     let wait = 10 * WAIT_FOR_MACHINES.as_secs() as u32;
