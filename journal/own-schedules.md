@@ -38,6 +38,8 @@ The study left out ranks that crash alone or are spread over survivors, drains, 
 | The same | b has been restarted by the time of a's gather | It must count b until a sweep |
 
 **The price** is that a loss counts against the next for a little longer, as it does until a [sweep](../docs/architecture.md#carrying).
+k machines that share no replica set may also halt the job now, even with `--receipts loggers`, where rounds survived them: a → b → c → d, with a certified, d still depositing, and the first three lost.
+That needs a chain and the right moment, but `can_lose` must hold at the worst. Only whole tails, or a search with no bound on its hops, would avoid it, and that search waits for the slowest machine as a round did.
 A rank that crashes and then cannot start on its machine has lost its log, and so counts as a lost machine.
 A machine whose rank crashes in a closed batch begins no other batch until that rank is repaired. That last rule is argued: the search for its bug did not end in 40 s.
 

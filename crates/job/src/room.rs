@@ -37,7 +37,7 @@ const FULL_TRANSFERS: u64 = 32 * MIB;
 const RANKS_IN_TRANSFER: u64 = 32;
 /// Fewer would only bring on one checkpoint after another.
 const LEAST_RECEIPTS: u64 = MIB;
-/// The part of a log that a round is expected to leave as tails is no more than one in this many.
+/// The part of a log that a checkpoint is expected to leave as tails is no more than one in this many.
 const LEFT_BY_A_ROUND: u64 = 32;
 
 /// What a machine has, and what its ranks have yet to take of that. Sizes are in bytes.

@@ -103,7 +103,8 @@ impl Promised {
         Ok(promised)
     }
 
-    pub fn check(&self, nodes: &[&Node], roster: &Roster) -> Result<(), Property> {
+    /// A checkpoint that was on k vaults is still on `least_copies`, whichever machines have died.
+    pub fn check(&self, nodes: &[&Node], roster: &Roster, least_copies: usize) -> Result<(), Property> {
         let processes = Vec::from_iter(nodes.iter().flat_map(|node| node.state.processes.values()));
         let mut ends = processes.iter().flat_map(|process| &process.ends);
         require(ends.all(|ends| ends.has_told_all()), Property::SuccessorIsToldAll)?;
@@ -118,8 +119,10 @@ impl Promised {
                 );
                 let can_jump = || {
                     let copies = nodes.iter().flat_map(|node| &node.state.vault);
-                    let mut stored =
-                        copies.filter(|(id, _)| id.checkpoint.rank as usize == to).flat_map(|(_, it)| it);
+                    let copies = copies.filter(|(id, _)| id.checkpoint.rank as usize == to);
+                    let count = |of| copies.clone().filter(|(id, _)| id.checkpoint == of).count();
+                    let spread = copies.clone().filter(|(id, _)| count(id.checkpoint) >= least_copies);
+                    let mut stored = spread.flat_map(|(_, it)| it);
                     roster.is_unrepaired(to as Rank)
                         && stored.any(|it| {
                             sender.freed[to] <= it.memory.arrived[sender.incarnation_id.rank as usize].len()

@@ -309,7 +309,8 @@ impl System {
 
     pub fn check(&self, steps: &Steps) -> Result<(), Property> {
         let nodes = Vec::from_iter(self.live().map(|(_, node)| &steps.nodes[node]));
-        steps.promised[self.promised].check(&nodes, self.roster(steps))
+        let least_copies = steps.scenario.k.saturating_sub(steps.scenario.machines - nodes.len());
+        steps.promised[self.promised].check(&nodes, self.roster(steps), least_copies)
     }
 
     /// Lets zombies die, time pass and everything arrive, until the job has recovered.

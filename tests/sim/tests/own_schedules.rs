@@ -53,9 +53,12 @@ fn a_checkpoint_that_is_stored_and_not_certified_is_neither_counted_nor_used() {
 fn checkpoints_become_durable_without_notices_and_without_a_second_capture() {
     let mut job = stuck_ring();
     job.run_until(|job| job.count("checkpoints that fell back") == 4);
-    job.run_until(|job| checkpoints(job, 4).iter().all(|&count| count >= 2));
+    job.run_until(|job| job.count("checkpoints that fell back") > 4);
     assert_eq!(job.count("certified checkpoints"), 0);
-    job.heal().run_until(|job| job.count("certified checkpoints") > 0).lose_machines_of([1, 2]);
+    // A sender needs no notice once its receiver has fallen back, since it then leans on what is durable.
+    job.run_until(|job| checkpoints(job, 4).iter().all(|&count| count >= 2));
+    let certified = job.count("certified checkpoints");
+    job.heal().run_until(|job| job.count("certified checkpoints") > certified).lose_machines_of([1, 2]);
     job.finish().assert_same_as_failure_free();
 }
 

@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use regrow_job::Costs;
 use regrow_job::tuning::{Interval, IntervalReason};
 
-/// The shortest interval of any machine is the job's, since that machine calls the rounds.
+/// The shortest interval of any machine is the job's, since the ranks that talk to that machine checkpoint with it.
 pub fn shortest<'a>(costs: impl IntoIterator<Item = &'a Costs>) -> Option<Interval> {
     costs.into_iter().filter_map(|costs| costs.tuning.interval).min_by_key(|interval| interval.ms)
 }

@@ -126,7 +126,7 @@ impl Ledger {
         self.seats.swap_remove(seat);
     }
 
-    /// Mends the tree of rounds in the same way. A machine that has begun to host ranks takes an empty seat first.
+    /// Mends the tree of hosts in the same way. A machine that has begun to host ranks takes an empty seat first.
     pub(super) fn seat_hosts(&mut self) {
         let mut unseated: BTreeSet<MachineId> =
             self.roster.ranks.distinct().map(|rank| rank.machine).collect();
