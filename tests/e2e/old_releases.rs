@@ -106,3 +106,8 @@ fn every_command_works_on_a_job_of_format_4_after_an_upgrade() {
 fn every_command_works_on_a_job_of_format_5_after_an_upgrade() {
     upgrade_during_a_job_of("f203bcb8", 5);
 }
+
+#[test]
+fn every_command_works_on_a_job_of_format_6_after_an_upgrade() {
+    upgrade_during_a_job_of("50d663ca", 6);
+}

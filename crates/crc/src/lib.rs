@@ -160,7 +160,7 @@ mod tests {
     use proptest::prelude::*;
 
     #[test]
-    fn it_gives_the_published_check_value() {
+    fn the_sum_has_the_published_check_value() {
         assert_eq!(crc(0, b"123456789"), 0xae8b_1486_0a79_9888);
     }
 

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// The format of `job.json`, and with it of the whole job directory.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 pub const MOST_RANKS: u32 = 1 << 20;
 /// A daemon maps the logs of all its ranks, and must have addresses for them.
