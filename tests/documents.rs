@@ -125,7 +125,8 @@ fn the_known_issues_name_each_expected_failure_and_each_has_its_own_words() {
     for (name, _) in of_jobs.iter().filter(|(_, head)| head.contains("should_panic")) {
         assert!(name.starts_with("known_issue_"), "{name} would be counted as a pass");
     }
-    let mut tests = [of_jobs, tests_in(&repository().join("crates"))].concat();
+    let others = ["crates", "tests/sim"].map(|it| tests_in(&repository().join(it)));
+    let mut tests = [of_jobs, others.concat()].concat();
     tests.retain(|(name, _)| name.starts_with("known_issue_"));
     for (name, head) in &tests {
         assert!(
