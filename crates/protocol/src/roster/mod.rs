@@ -44,7 +44,6 @@ pub struct Roster {
     /// The machines that host ranks, by their places in the tree of sweeps. It changes only with `layout`.
     pub hosts: Arc<Vec<MachineId>>,
     /// Grows whenever any rank gets a new replica set, as each new incarnation does.
-    #[serde(default)]
     pub layout: u64,
     /// Grows whenever a machine goes, or any rank gets a new replica set, as each new incarnation does. It is 0 at the
     /// start. A gather or a sweep counts only if every machine has taken part in the same era.
@@ -69,8 +68,6 @@ pub struct Roster {
     pub orders: Arc<Orders>,
     #[serde(default)]
     pub balance: Arc<Balance>,
-    /// Some records of format 6 have a null under the field's own name.
-    #[serde(default, rename = "repair")]
     pub repairs: Arc<Repairs>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
     pub doubts: Arc<Vec<Doubt>>,
