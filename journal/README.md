@@ -74,6 +74,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
 | [Checkpoints in memory](checkpoints-in-memory.md) | copies stay in a pool of pages where they fit, and the store takes the rest |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
+| [Movers](movers.md) | deposits keep to spare CPUs, or else to common beats, and share one limit that keeps a link's queue short |
 | [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
 | [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |

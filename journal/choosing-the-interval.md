@@ -90,21 +90,44 @@ After two hours the prior no longer matters, and the rule is as good as knowing 
 
 Where checkpoints are cheap, the floor of 30 s decides. With C = 0.2 s, a floor of 10 s takes a run of three minutes with one loss from 8.3 to 6.4, and a run with none from 0.7 to 1.5. The floor was left, since most jobs are of the second kind.
 
+## No floor of 30 s
+
+The floor above was left for jobs that lose nothing. But fast models are small, and for them it was the whole cost: with ranks of 32 MiB and one loss, a run of a minute took 1.77 and 1.91 of Open MPI's time.
+
+    bench/timeline build --per-machine 1 --state 32 --steps 300000 --loss 25
+
+took 71.6 s before, with a stall of 12.1 s, and 55.7 s after, with one of 4.3 s. That is one run each, of 50.4 s of steps. The second loss fell just after a checkpoint, and 8 s of the first run were slow steps all along it, beside other work.
+
+The floor stood in for a measure that could not be trusted, and the shortest interval of any machine holds. On 250 machines one had measured 0.5 s, and another 14. So each change guards against a figure that is too low:
+
+| Change | Why |
+|---|---|
+| The window lasts a quarter longer than the machine's own checkpoints | Others' shares still arrive, and logs are trimmed |
+| The cost is at least the pause and the daemon's CPU time on the ranks' cores | Those hardly vary, while a program's pace does |
+| And at least a fifth of the checkpoint's length, and 50 ms | On real machines the pace wandered by a third with nothing under way |
+| The median of five, with the first halved | A mean followed one odd sample. The first cost 1.4 s where later ones cost 0.7 to 0.8, and made the next interval the longest of the job |
+| The interval is at least three lengths | Deposits then leave a slow link free for most of the time |
+
+None of these was timed by itself. Intervals from a ladder of doublings were built, so that machines' beats would coincide, and taken out once ranks called their neighbours to a capture.
+A median over the job by consensus would be better than a minimum of guarded figures, but would add to every roster.
+
+The console used to say that "a loss is expected every 5 min", which was the prior and no forecast. `--expect-loss-every` now replaces the prior, and weighs as two losses.
+
 ## The rules, as built
 
-**The interval** follows the *cost* C of a checkpoint: its pause, and the progress that the ranks lose while it is stored. Until one has been timed,
-C is taken to be a second for each 256 MiB of a rank. With M the expected time between losses, the interval is the least of:
+**The interval** follows the *cost* C of a checkpoint, which is its pause and the progress that the ranks lose to its storing, and its *length* D, from the capture until it is durable. Until one has been timed,
+both are taken to be a second for each 512 MiB of a rank. C counts as D / 5 and 50 ms at least. With M the expected time between losses, the interval is the least of:
 
 | | Because |
 |---|---|
-| the square root of 2CM / 0.7, but 30 s or more before the second loss, and never under 5 s | checkpoints and replays together then cost least, if a replay takes 0.7 of the first run |
-| 200 C, or 30 s if that is more | fewer checkpoints would gain under 0.5%, and lengthen each stall |
+| the square root of 2CM / 0.8, but at least 3 D and 5 s | checkpoints and replays together then cost least, if a replay takes 0.8 of the first run |
+| 200 C, but at least as much | fewer checkpoints would gain under 0.5%, and lengthen each stall |
 | 5 minutes | a loss stalls the job for up to about one interval |
 
-M is the job's age and two minutes, divided by the losses seen and a half. Each machine chooses for itself, and the shortest interval calls the round.
+M is the job's age and two minutes, divided by the losses seen and a half. With a stated time, it is the age and twice that, divided by the losses and two. Each machine chooses for itself, and among those that talk the shortest interval holds.
 A filling log brings a checkpoint sooner. So do receipts of a 32nd of the log's budget, or 32 MiB if that is more.
 
-**A log's budget** starts at 16 times the rank's size, between 1 and 16 GiB, and takes memory only as it fills. It grows by 4 GiB for each second that checkpoints have cost,
+**A log's budget** starts at 16 times the rank's size, between 1 and 16 GiB, and takes memory only as it fills. It grows by 8 GiB for each second that checkpoints have cost,
 and doubles if the log fills before a checkpoint is durable. The logs of a machine share a *pool*, which is worked out each second:
 
 - It starts from what the logs hold and what is free, on the machine and in its control groups. Daemons on one computer divide that by their ranks.

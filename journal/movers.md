@@ -1,0 +1,99 @@
+# Movers: where and when a deposit runs
+
+**Decision:** deposits keep to the CPUs that no rank needs. Where there are none, and a link is the limit, all machines move their blocks on common beats.
+A machine's deposits share one limit on their rate, which keeps the links' queues short.
+The code is `node/src/tuner/movers.rs`, `node/src/binding/spare.rs`, and `throttle.rs`, `beats.rs` and `priority.rs` in `vault/src`.
+
+## The problem, and the limit
+
+A step ends when its slowest rank does. So whatever takes any rank's core, or sits in a queue ahead of any halo, stops the whole job.
+[On nine machines](where-the-time-goes.md) a checkpoint lost 22 s with five of eight cores idle.
+
+With a spare core, the limit is the pause: one copy of the rank, which is 0.04 s for 256 MiB, and 0.1 s when 20 ranks share the memory.
+With none it is the pause and the vault's CPU time, about 0.35 s. A slow link should add nothing to either.
+
+## Measuring
+
+    bench/checkpoints build /tmp noise --ranks 5 --cores 8 --link 1600 --profile
+
+The benchmark once took one usual pace for a whole run, and printed negative costs under load. It now uses the pace on either side of each checkpoint.
+It first found checkpoints by the longest steps, but noise made longer ones than a pause of 30 ms. It now looks for a row of them, an interval apart. That can still go wrong, so it prints where it found them.
+
+Unless they say otherwise, figures are ms lost by five ranks of 256 MiB of noise, as five machines. They had cores of their own on a computer whose memory and cache were busy. Each line is one run.
+
+## Spare cores
+
+| Five ranks on eight cores | First, second, third |
+|---|---|
+| The vault's threads go anywhere | 1671, 465, 369 |
+| **They keep to two of the three spare cores** | 241, -5, 152 |
+
+Idle cores alone did nothing, since the vault has more threads than there are of those. Nor did [an earlier trial](storing-checkpoints.md#cores) of this gain anything, when every message still went through the daemon.
+
+| Question | Chosen | Why |
+|---|---|---|
+| Bind the ranks? | No | The scheduler moves an unbound rank off a mover's core, as another is then idle. With no spare core, binding gained nothing: 417 and 489, against 371 and 330 |
+| Bind the event loop? | No. Up to half of the spare CPUs are left out of the movers' | Ranks and every other thread would inherit its CPUs |
+| Which cores? | Whole ones, evenly spread. Otherwise the ranks' sibling threads | An unbound rank should not have to leave its socket. **Hardware threads and sockets were tested only on a made-up topology** |
+| Always? | Not if they would take over half an interval, after a log has been full, or for a stop or a move | A checkpoint that is durable later lengthens replays. Two spare cores of 128 would need 38 s for ranks of 256 MiB (calculated) |
+
+A change of place reaches only the work that begins after it. Unbound ranks with several threads are counted as one core each, so their movers are confined for nothing.
+
+## The throttle
+
+The old one had a limit for each destination, with a floor of 40% of the best rate to it. By reading, it had two faults that five machines of one rank hid.
+A destination that had once had the link to itself kept a floor of 40% of the whole link, so seven floors were far above it. And a connection that began behind a full queue took that for the least round trip.
+
+Now one limit serves the machine, since one mover feeds all of a checkpoint's shares at the pace of the slowest anyway. It follows the longest mean delay to any destination, and the least round trip outlives connections.
+It engages only once a queue has been seen, and stays above 65% of the link, so delay from elsewhere costs at most half as long again.
+
+`bench/router` gives each machine a link of 200 MB/s with a queue of 20 ms in each direction. A checkpoint needs 1.8 s of it. TCP is BBR. These are the second checkpoints:
+
+| | Three spare cores | None |
+|---|--:|--:|
+| At 50d663ca | 1020 | 1292 |
+| One limit, tolerating 150 us | 694, 818 | 1387 |
+| And beats | | 1328, with ranks bound but the daemons not |
+| **Tolerating 60 us** | 685, 375 | **1024** |
+
+The last rows also have [the single pass](checkpoints-in-memory.md), and the runs differ in how the daemons were bound, so this shows a direction and no more. The slow steps last about 3 s, which is 1.6 times what the link needs.
+
+- **A mean delay of 150 us kept the link 95% busy,** and steps of 215 us took half as long again. The last tenth of a link is not worth having.
+- **The floor stuck.** A link that had lost two thirds of its capacity stayed full, since the rate achieved was too near the floor to look like a new capacity. A unit test found it.
+  A lower capacity is now tried for a second, and is kept only if the delay ends. Lowering it on delay alone would have let a noisy network starve deposits.
+- **With beats, the capacity read 27% too high.** Acknowledgements are counted when blocks are sent, so a period could get the last one's. No period now counts for more than the limit.
+- A priority in the socket does nothing in a switch with one queue, or in a tunnel. A window in place of a rate would need a wakeup for every block, which beats forbid.
+
+## Beats
+
+A thread whose socket is full, or empty, sleeps until the next multiple of 100 ms on the calendar's clock, or of a half, a quarter or an eighth of that if the buffers could not bridge it.
+They apply only on the ranks' cores, once the throttle has engaged, and not when memory is short. This is half a millisecond to a letter, with `M` for a mover, `r` for a receiver and `o` for the rest of the daemon:
+
+    core 1  ........oorMMMMMMrrrrrMMMMo..........
+    core 2  ........oorrrrMMMM.Mo................
+    core 3  ........orrrMMMoMo...................
+    core 4  ........oorrrrMMMMM..................
+    core 5  ........oorrrrMMMMrMMM...............
+
+A receiver that does not read has its acknowledgements delayed, which the throttle would take for a queue. `SO_RCVLOWAT` prevents that, and widens the buffer with no privilege.
+The sender's buffer is held to `net.core.wmem_max`. Where that is 208 KiB, a stream of over 17 MB/s gets no beats (calculated).
+
+**A wrong guess.** Beats at first seemed to gain nothing. The benchmark's daemons were in separate network namespaces, so each believed that it had four spare cores, and they never used beats.
+
+## Twenty ranks
+
+On a quiet 32-core EPYC virtual machine, one run each, with the single pass and copies in memory:
+
+| Ranks of | 20 cores | Target | 30 cores | Target |
+|---|---|--:|---|--:|
+| 256 MiB of noise | 1282, **806, 687** | 450 | 249, 167, 211 | 200 |
+| 128 to 384 MiB, like a model's | 723, 464, 466 | 450 | | |
+| 1 GiB of noise, whose copies went to one disk | 2333, and no second | 1800 | 685, but it never became durable | 700 |
+
+## What stands in the way
+
+- **With no spare core, the cost is the daemons' CPU time.** That was 2.8 s for a GiB with 20 ranks, against 1.55 with five, which points at the memory. Only fewer copies help.
+- **The first checkpoint costs 1.6 to 1.7 times as much as later ones** on full cores, against a target of 1.3, and 1.3 with spare ones. Its pages have to be cleared on some core, and doing that ahead only moves the cost.
+- **A slow link still costs three times the limit** on full cores. The simulated router's own work is on the ranks' cores there, at its own moments, as a real card's interrupts would be.
+- **Packets are not interrupted.** With packets of 60,000 bytes, as on the nine machines, each burst of a deposit holds a link for 0.6 ms, whatever the rate.
+- Beats were chosen by a simulation of 4,096 ranks, in which unaligned work cost a deposit's whole length. They have run on five.
