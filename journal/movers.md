@@ -90,10 +90,19 @@ On a quiet 32-core EPYC virtual machine, one run each, with the single pass and 
 | 128 to 384 MiB, like a model's | 723, 464, 466 | 450 | | |
 | 1 GiB of noise, whose copies went to one disk | 2333, and no second | 1800 | 685, but it never became durable | 700 |
 
+## Nine machines
+
+**The target there, of 3 s lost, is missed.** With six ranks of 1 GiB on eight cores, at e42beb1b, a checkpoint still lost about 20 s, and was not durable when the job ended 41 s later.
+It had gone at 125 MB/s, which is the throttle's floor, while steps fell from 370 a second to between 60 and 250. Half of the cores were idle.
+That is one run, and with protection off the same network sank from 450 steps a second to 150 by itself. The first 25 s, in which staging took new pages, were still at 210.
+
+So a mean rate below the link's is not enough there. The likely cause, which was not confirmed: that network is one process on each machine, with packets of 60,000 bytes, and the kernel sends two at a time.
+Each burst holds the link for 0.6 ms, whatever the rate. Some 40 connections are paced without regard to each other, so their bursts collide, and a step of 2.7 ms waits for the worst queue of any machine.
+The next thing to try is one pacer for the machine, which gives its connections short writes in turn. That needs a wakeup for each write, and so a spare core.
+
 ## What stands in the way
 
 - **With no spare core, the cost is the daemons' CPU time.** That was 2.8 s for a GiB with 20 ranks, against 1.55 with five, which points at the memory. Only fewer copies help.
 - **The first checkpoint costs 1.6 to 1.7 times as much as later ones** on full cores, against a target of 1.3, and 1.3 with spare ones. Its pages have to be cleared on some core, and doing that ahead only moves the cost.
 - **A slow link still costs three times the limit** on full cores. The simulated router's own work is on the ranks' cores there, at its own moments, as a real card's interrupts would be.
-- **Packets are not interrupted.** With packets of 60,000 bytes, as on the nine machines, each burst of a deposit holds a link for 0.6 ms, whatever the rate.
 - Beats were chosen by a simulation of 4,096 ranks, in which unaligned work cost a deposit's whole length. They have run on five.
