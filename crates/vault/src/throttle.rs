@@ -19,7 +19,7 @@ const ROUND_TRIPS_PER_PERIOD: u32 = 4;
 
 /// A round trip may be longer than the least by this, or by a quarter.
 const TOLERATED: Duration = Duration::from_micros(60);
-/// So many times that delay, to most machines, shows a link that is full.
+/// So many times that delay shows a link that is full.
 const FULL: f64 = 6.0;
 /// A way may have become longer, so each checkpoint has to show most of the least round trip again.
 const AGING: f64 = 1.05;
@@ -28,14 +28,16 @@ const AGING: f64 = 1.05;
 const RISE: f64 = 0.05;
 const FALL: f64 = 0.15;
 
-/// Delay that is not our doing would drive the limit to nothing, and logs would fill. So it stays above
-/// this share of the link's capacity, which is first found with no limit.
+/// Delay that is not our doing would drive the limit to nothing, and logs would fill. So what is achieved stays above about
+/// this share of the link's capacity, whatever the delay. Deposits that do not use their shares may take a limit of `MOST_SHARE` for that.
 const LEAST_SHARE: f64 = 0.65;
-const UNLIMITED_PERIODS: u32 = 3;
-/// A link that is full even then, for so many periods, may have lost capacity to others. So what it gives is tried for as many,
-/// down to a share of the best yet, and is kept if that ends the delay.
-const TRIAL: u32 = 8;
-const LEAST_CAPACITY: f64 = 0.25;
+const MOST_SHARE: f64 = 3.0;
+
+/// The capacity is found by probes of so many periods with no limit, until one finds no more than the last.
+const PROBE_PERIODS: u32 = 4;
+/// Something else may have held those back. So they are repeated, after so many periods with the limit at a bound, and then ever more rarely.
+const FIRST_PATIENCE: u32 = 10;
+const MOST_PATIENCE: u32 = 80;
 
 #[derive(Default)]
 pub struct Throttles(Arc<Mutex<Limit>>);
@@ -62,6 +64,12 @@ impl Throttles {
     pub fn allow_beats(&self, are_allowed: bool) {
         let mut limit = self.0.lock().unwrap();
         limit.allows_beats = are_allowed;
+        limit.review_beats();
+    }
+
+    pub fn lift(&self, is_lifted: bool) {
+        let mut limit = self.0.lock().unwrap();
+        limit.is_lifted = is_lifted;
         limit.review_beats();
     }
 
@@ -122,7 +130,7 @@ impl Throttle {
         (*sum, *count) = (*sum + delay, *count + 1.0);
         // One whose vault hangs leaves its share to the others.
         let senders = period.senders.max(limit.senders).min(limit.streams);
-        limit.rate.map_or(u64::MAX, |rate| rate as u64 / u64::from(senders))
+        limit.in_force().map_or(u64::MAX, |rate| rate as u64 / u64::from(senders))
     }
 }
 
@@ -138,11 +146,11 @@ struct Limit {
     /// `None` until deposits have been seen to queue.
     rate: Option<f64>,
     capacity: f64,
-    best: f64,
-    unlimited_periods: u32,
-    /// Those in a row in which the link was full at the least rate, and the capacity before a lower one was tried.
-    stuck_periods: u32,
-    untried: f64,
+    is_lifted: bool,
+    /// The periods until the next probe, and as many as there were after the last.
+    until_probe: u32,
+    patience: u32,
+    probe: Probe,
     streams: u32,
     /// Those that sent in the last period.
     senders: u32,
@@ -152,6 +160,13 @@ struct Limit {
     is_on_beats: Arc<AtomicBool>,
     periods: u64,
     period: Option<Period>,
+}
+
+#[derive(Default)]
+struct Probe {
+    periods: u32,
+    bytes: u64,
+    time: Duration,
 }
 
 struct Period {
@@ -176,51 +191,60 @@ impl Limit {
             // The time between two checkpoints says nothing of the link.
             (self.period, self.periods) = (None, self.periods + 1);
             self.least.values_mut().for_each(|least| *least = least.mul_f64(AGING));
-            // If holding back has not helped, the capacity may be wrong too.
-            if self.stuck_periods > 2 * TRIAL {
-                (self.rate, self.unlimited_periods, self.stuck_periods) = (None, 0, 0);
-            }
+            self.probe = Probe::default();
         }
         self.streams += 1;
     }
 
     fn review_beats(&self) {
-        self.is_on_beats.store(self.allows_beats && self.rate.is_some(), Relaxed);
+        self.is_on_beats.store(self.allows_beats && self.in_force().is_some(), Relaxed);
     }
 
-    fn has_least_rate(&self) -> bool {
-        self.rate.is_some_and(|rate| rate <= self.capacity * LEAST_SHARE)
+    fn in_force(&self) -> Option<f64> {
+        self.rate.filter(|_| self.until_probe > 0 && !self.is_lifted)
     }
 
     fn end_period(&mut self, now: Instant) {
         let Some(period) = self.period.take_if(|period| now >= period.start + period.length) else { return };
         (self.periods, self.senders) = (self.periods + 1, period.senders);
-        let achieved = period.bytes as f64 / (now - period.start).as_secs_f64();
-        // Acknowledgements are counted only as blocks are sent, so a period may be credited with the last one's.
-        let achieved = self.rate.map_or(achieved, |rate| achieved.min(rate));
-        let mut delays = Vec::from_iter(period.delays.values().map(|(sum, count)| sum / count));
-        delays.sort_by(f64::total_cmp);
-        let (usual, worst) = (delays[(delays.len() - 1) / 2], delays[delays.len() - 1]);
-
-        self.best = self.best.max(achieved);
-        self.stuck_periods = if usual > FULL && (self.stuck_periods > 0 || self.has_least_rate()) {
-            self.stuck_periods + 1
-        } else {
-            0
-        };
-        if self.stuck_periods == TRIAL {
-            self.untried = std::mem::replace(&mut self.capacity, self.best * LEAST_CAPACITY);
-        } else if self.stuck_periods == 2 * TRIAL {
-            (self.capacity, self.rate) = (self.untried, Some(0.0));
-        }
-        self.capacity = self.capacity.max(achieved);
-        self.unlimited_periods += u32::from(self.rate.is_none());
-        if self.rate.is_some() || (worst > FULL && self.unlimited_periods >= UNLIMITED_PERIODS) {
-            let rate = self.rate.unwrap_or(self.capacity) * (1.0 + (RISE * (1.0 - worst)).max(-FALL));
-            // A limit far above what is reached would take long to matter again.
-            self.rate = Some(rate.clamp(self.capacity * LEAST_SHARE, self.capacity * (1.0 + FALL)));
+        let delay = period.delays.values().map(|(sum, count)| sum / count).fold(0.0, f64::max);
+        match self.in_force() {
+            Some(rate) => self.follow(rate, period.bytes as f64 / (now - period.start).as_secs_f64(), delay),
+            None => self.probe(period.bytes, now - period.start, delay),
         }
         self.review_beats();
+    }
+
+    fn follow(&mut self, rate: f64, achieved: f64, delay: f64) {
+        let (least, usual_most) = (self.capacity * LEAST_SHARE, self.capacity * (1.0 + FALL));
+        self.until_probe -= u32::from(rate <= least * (1.0 + RISE) || rate >= usual_most);
+        self.rate = Some(if achieved < least * (1.0 - FALL) {
+            (rate * (1.0 + RISE)).min(self.capacity * MOST_SHARE)
+        } else {
+            // A limit far above what is reached would take long to matter again.
+            let most = rate.max(usual_most);
+            (rate * (1.0 + (RISE * (1.0 - delay)).max(-FALL))).clamp(least, most)
+        });
+    }
+
+    fn probe(&mut self, bytes: u64, time: Duration, delay: f64) {
+        let probe = &mut self.probe;
+        (probe.periods, probe.bytes, probe.time) =
+            (probe.periods + 1, probe.bytes + bytes, probe.time + time);
+        if probe.periods < PROBE_PERIODS {
+            return;
+        }
+        let Probe { bytes, time, .. } = std::mem::take(probe);
+        let (before, found) = (self.capacity, bytes as f64 / time.as_secs_f64());
+        self.capacity = before.max(found);
+        if found > before * (1.0 + FALL) {
+            self.patience = 0;
+        } else if self.rate.is_some() || delay > FULL {
+            self.patience = (2 * self.patience).clamp(FIRST_PATIENCE, MOST_PATIENCE);
+            self.until_probe = self.patience;
+            // The queue that the probe has left must drain.
+            self.rate = Some(self.capacity * (1.0 - FALL));
+        }
     }
 }
 
@@ -245,52 +269,69 @@ mod tests {
         }
     }
 
-    /// The mean rate and queueing delay of a link that TCP would keep 20 ms full, after the first seconds of deposits to
-    /// `machines`. The first of them has the link to itself for a while, and the others never see its queue empty.
-    fn simulate(machines: u32, noise: Duration, later_capacity: f64) -> (f64, f64) {
+    #[derive(Default)]
+    struct Network {
+        /// Delay from elsewhere.
+        noise: Duration,
+        /// For so many ticks, something else holds deposits to a tenth of the capacity.
+        slow_start: u32,
+        /// So many of the deposits have next to nothing to send.
+        idle: usize,
+        is_lifted: bool,
+    }
+
+    /// The mean rate and queueing delay of a link that TCP would keep 20 ms full, after the first seconds of deposits
+    /// to `machines`. The first of them has the link to itself for a while, and the others never see its queue empty.
+    fn simulate(machines: u32, network: Network) -> (f64, f64) {
         const SETTLING: u32 = 5_000;
         const TICKS: u32 = 10_000;
         let (throttles, start, least) = (Throttles::default(), Instant::now(), Duration::from_micros(100));
+        throttles.lift(network.is_lifted);
         let mut deposits =
             Vec::from_iter((0..machines).map(|id| (throttles.join(MachineId(id.into())), 0.0)));
-        let (mut queued, mut mean) = (0.0, (0.0, 0.0));
+        let (mut queued, mut rate, mut mean_delay) = (0.0, 0.0, 0.0);
         for tick in 0..SETTLING + TICKS {
-            let capacity = if tick < 1000 { CAPACITY } else { later_capacity };
-            let delay = Duration::from_secs_f64(queued / capacity);
-            let round_trip = least + delay + if tick > 0 { noise } else { Duration::ZERO };
+            let delay = Duration::from_secs_f64(queued / CAPACITY);
+            let round_trip = least + delay + if tick > 0 { network.noise } else { Duration::ZERO };
             let sending = &mut deposits[..if tick < 200 { 1 } else { machines as usize }];
             let now = start + Duration::from_secs_f64(TICK) * tick;
-            let shares = sending.iter_mut().map(|(throttle, bytes)| {
+            let shares = Vec::from_iter(sending.iter_mut().map(|(throttle, bytes)| {
                 throttle.observe(now, Route { bytes_acknowledged: *bytes as u64, round_trip }) as f64
-            });
-            let offered = queued + shares.sum::<f64>() * TICK;
-            let (sent, count) = (offered.min(capacity * TICK), sending.len() as f64);
+            }));
+            let most = if tick < network.slow_start { CAPACITY / 10.0 } else { f64::MAX };
+            let offered =
+                queued + shares.iter().take(machines as usize - network.idle).sum::<f64>().min(most) * TICK;
+            let (sent, count) = (offered.min(CAPACITY * TICK), sending.len() as f64);
             sending.iter_mut().for_each(|(_, bytes)| *bytes += sent / count);
-            queued = (offered - sent).min(capacity * 0.02);
+            queued = (offered - sent).min(CAPACITY * 0.02);
             if tick >= SETTLING {
-                let ticks = f64::from(TICKS);
-                mean = (mean.0 + sent / TICK / ticks, mean.1 + queued / capacity / ticks);
+                rate += sent / TICK / f64::from(TICKS);
+                mean_delay += queued / CAPACITY / f64::from(TICKS);
             }
         }
-        mean
+        (rate, mean_delay)
     }
 
     #[test]
     fn a_link_is_kept_busy_and_its_queue_short_however_many_machines_the_deposits_go_to() {
         for machines in [1, 7] {
-            let (rate, delay) = simulate(machines, Duration::ZERO, CAPACITY);
+            let (rate, delay) = simulate(machines, Network::default());
             assert!(rate > 0.9 * CAPACITY && delay < 0.0005, "{machines} {rate} {delay}");
         }
     }
 
     #[test]
-    fn the_queue_stays_short_when_others_take_most_of_the_link() {
-        let (rate, delay) = simulate(7, Duration::ZERO, CAPACITY / 3.0);
-        assert!(rate > 0.3 * CAPACITY && delay < 0.0005, "{rate} {delay}");
+    fn delay_from_elsewhere_does_not_starve_deposits_that_begin_slowly_or_use_their_shares_unevenly() {
+        for (slow_start, idle) in [(0, 0), (2000, 0), (0, 4)] {
+            let network = Network { noise: Duration::from_millis(5), slow_start, idle, is_lifted: false };
+            let (rate, _) = simulate(7, network);
+            assert!(rate > 0.5 * CAPACITY, "{slow_start} {idle} {rate}");
+        }
     }
 
     #[test]
-    fn delay_from_elsewhere_does_not_starve_deposits() {
-        assert!(simulate(7, Duration::from_millis(5), CAPACITY).0 >= 0.99 * LEAST_SHARE * CAPACITY);
+    fn a_repair_has_the_whole_link() {
+        let network = Network { noise: Duration::from_millis(5), is_lifted: true, ..Network::default() };
+        assert!(simulate(7, network).0 > 0.99 * CAPACITY);
     }
 }

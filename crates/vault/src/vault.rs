@@ -161,6 +161,11 @@ impl Vault {
         self.0.store.throttles.allow_beats(are_wanted && !self.0.store.pool.is_frugal());
     }
 
+    /// While deposits are urgent they do not give way to messages.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.0.store.throttles.lift(is_urgent);
+    }
+
     /// From now on, `report` is told why the store can take no copy, and then `None` when it can again.
     pub fn watch_room(&self, report: impl Fn(Option<String>) + Send + 'static) -> io::Result<()> {
         let store = Arc::clone(&self.0.store);

@@ -104,7 +104,7 @@ impl EventLoop {
         self.state.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
         self.report_store();
         self.links.handle_view(&self.view);
-        self.tuner.handle_view(&self.view);
+        self.tuner.handle_view(&self.view, self.state.job.description().k);
         self.clients.show(self.state.me, &self.view);
     }
 

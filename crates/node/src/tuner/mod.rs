@@ -96,7 +96,8 @@ impl Tuner {
         }
     }
 
-    pub fn handle_view(&mut self, view: &View) {
+    pub fn handle_view(&mut self, view: &View, k: u32) {
+        self.movers.handle_view(view, k);
         for event in view.events.iter().filter(|event| matches!(event.what, What::RankRestarted { .. })) {
             if event.unix_ms > self.last_restart_ms {
                 self.losses +=

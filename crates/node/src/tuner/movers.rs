@@ -3,6 +3,7 @@
 use crate::binding::{Topology, spare};
 use crate::cores::on_this_computer;
 use crate::daemon_state::DaemonState;
+use regrow_control::{JobState, View, What};
 use regrow_job::binding::Cpu;
 use regrow_job::tuning::LONGEST_INTERVAL;
 use regrow_protocol::Time;
@@ -18,10 +19,23 @@ pub struct Movers {
     topology: Option<Topology>,
     /// Ranks have stood still with full logs, so checkpoints are too slow as it is.
     hurried_until: Time,
+    /// A failure has left the job less safe than it can be.
+    is_repairing: bool,
     pub are_confined: bool,
 }
 
 impl Movers {
+    pub fn handle_view(&mut self, view: &View, k: u32) {
+        // With too few machines left, a repair ends short of what was asked for.
+        let is_restored = view.events.iter().rev().find_map(|event| match event.what {
+            What::RedundancyRestored { .. } => Some(true),
+            What::MachineLost { .. } | What::RankRestarted { .. } => Some(false),
+            _ => None,
+        });
+        self.is_repairing =
+            view.state == JobState::Recovering || (view.can_lose + 1 < k && is_restored != Some(true));
+    }
+
     pub fn watch_logs(&mut self, state: &DaemonState, now: Time) {
         if state.rank_processes.values().any(|it| it.pressure == Pressure::Full && it.pinned.is_some()) {
             self.hurried_until = now + LONGEST_INTERVAL;
@@ -47,7 +61,9 @@ impl Movers {
         let is_awaited =
             state.roster.archives.attempt.is_some() || state.roster.prepares_for(state.me).is_some();
         let is_in_time = work * ranks as u32 <= interval / 2 * cpus.len() as u32;
-        self.are_confined = !cpus.is_empty() && is_in_time && !is_awaited && now >= self.hurried_until;
+        let is_urgent = self.is_repairing || is_awaited || now < self.hurried_until;
+        self.are_confined = !cpus.is_empty() && is_in_time && !is_urgent;
+        state.vault.set_urgent(is_urgent);
         regrow_vault::confine_background(if self.are_confined { &cpus } else { &[] });
         state.vault.allow_beats(!self.are_confined && !state.rank_processes.is_empty());
     }
