@@ -175,6 +175,15 @@ impl Job {
     }
 
     /// What the fullest log has in memory.
+    /// Whether some log has more on disk than its receivers have had of it, even if each stream has a page there that is partly freed.
+    pub fn has_spilled_what_is_needed(&self) -> bool {
+        let Shape { ranks, page_size, .. } = self.world.shape;
+        self.world.hosted.iter().any(|(&(machine, rank), hosted)| {
+            hosted.log.usage().1
+                > self.machines[&machine].received_backlog(rank) + u64::from(ranks * page_size)
+        })
+    }
+
     pub fn most_in_memory(&self) -> u64 {
         self.world.hosted.values().map(|it| it.log.usage().0).max().unwrap_or(0)
     }

@@ -68,7 +68,7 @@ fn a_stalemate_is_broken_while_a_spill_hangs() {
 #[test]
 fn a_rank_whose_spilled_log_cannot_be_read_is_started_elsewhere() {
     let mut job = Job::new(HEAD_TO_HEAD, 0);
-    job.run_until("a log to spill", |job| job.spills > 8);
+    job.run_until("a log to spill what its receiver lacks", Job::has_spilled_what_is_needed);
     job.disks = Disks::HungUntil(Duration::MAX);
     job.run_until("a restart", |job| job.restarts() > 0);
     job.disks = Disks::Quick;
