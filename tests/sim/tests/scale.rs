@@ -12,6 +12,7 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         layout: Layout::Blocks,
         lose: lose.to_vec(),
         calm_seconds: 12,
+        seconds_a_loss: 20,
         state_mib: 16,
         shares: false,
         link_mib_s: 100,

@@ -50,6 +50,9 @@ pub struct Trial {
     /// How long the job runs before the first loss
     #[arg(long, default_value_t = 40)]
     pub calm_seconds: u64,
+    /// How long its steps go on for each loss. The checkers' memory grows with all steps
+    #[arg(long, default_value_t = 20)]
+    pub seconds_a_loss: u64,
     /// The size of each rank's checkpoint
     #[arg(long, default_value_t = 16)]
     pub state_mib: u64,
@@ -123,7 +126,7 @@ impl Trial {
             ));
         };
         // Nobody gets on during a stall, so these steps outlast the losses.
-        let busy = Duration::from_secs(self.calm_seconds) + 2 * CHECKPOINT_EVERY * self.lose.len() as u32;
+        let busy = Duration::from_secs(self.calm_seconds + self.seconds_a_loss * self.lose.len() as u64);
         let steps = (busy.as_millis() / STEP.as_millis()) as u64;
         let (width, height) = (across as u32 * self.ranks, (self.machines / across) as u32);
         let mut workload = match self.readings {
