@@ -71,6 +71,7 @@ fn daemons_start_replace_the_killed_and_the_silent_and_leave() {
             let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
             let set = placement.sets.last().unwrap().version;
             daemons[5].member.propose(Proposal::Settled { incarnation_id, set });
+            daemons[5].member.propose(Proposal::Repaired { incarnation_id });
         }
         until("redundancy was back", &daemons, |view| view.can_lose == 2);
     }
