@@ -10,12 +10,13 @@ use std::net::TcpListener;
 use std::process::Command;
 
 /// What follows `regrow`, and what it says of a job that has finished. The rest tell its story.
-const COMMANDS: [(&str, Option<&str>); 15] = [
+const COMMANDS: [(&str, Option<&str>); 16] = [
     ("node job --name m9 --address 127.0.0.9", Some("has ended")),
     ("join job", Some("has ended")),
     ("stop job", Some("has ended")),
     ("archive job", Some("has ended")),
     ("waits job", Some("has ended")),
+    ("bundle job --rank 0 --output kept", Some("has ended")),
     ("resume job", Some("has finished")),
     ("drain job m0", Some("has ended")),
     ("kill job --rank 0", Some("has ended")),
@@ -28,7 +29,7 @@ const COMMANDS: [(&str, Option<&str>); 15] = [
     ("targets job", None),
 ];
 /// These take no job that exists.
-const OTHERS: &[&str] = &["run", "init", "doctor", "completions", "demo", "help"];
+const OTHERS: &[&str] = &["run", "init", "doctor", "completions", "demo", "replay", "help"];
 
 fn job() -> (Sandbox, JobDir) {
     let sandbox = Sandbox::new();
