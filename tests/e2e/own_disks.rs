@@ -613,8 +613,9 @@ fn a_change_on_glusterfs_leaves_a_doubt_once_the_ranks_of_a_computer_have_been_p
     let assert_says = |steps: &str, commands, expected: &[&str]| {
         assert_says_after(&mount, "-n 2 --host-list a:2", PLAIN, steps, commands, expected);
     };
-    for writer in ["0:update:/mnt/f", "0:run:'echo 0 1<>/mnt/f'"] {
-        assert_says(&format!("*:wait:go {writer} 1:read:/mnt/f"), PART, &["/mnt/f on GlusterFS", "exit 1"]);
+    let held = "0:hold:/mnt/f *:wait:go 0:rewrite:";
+    for writer in ["*:wait:go 0:update:/mnt/f", "*:wait:go 0:run:'echo 0 1<>/mnt/f'", held] {
+        assert_says(&format!("{writer} 1:read:/mnt/f"), PART, &["/mnt/f on GlusterFS", "exit 1"]);
     }
     assert_says("*:wait:go *:read:/mnt/f 1:write:g", PART, &["exit 0"]);
     let together = "stop; launch resume job -k 1 --host-list b:2; finish";

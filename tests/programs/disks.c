@@ -36,6 +36,10 @@ int main(int argc, char **argv) {
             printf(fopen(path, "r") ? "its absence is missing\n" : "absent\n");
         } else if (!strcmp(verb, "open")) {
             held = open(path, O_RDONLY);
+        } else if (!strcmp(verb, "hold")) {
+            held = open(path, O_RDWR);
+        } else if (!strcmp(verb, "rewrite")) {
+            printf(pwrite(held, "0", 1, 0) == 1 ? "wrote\n" : "missing\n");
         } else if (!strcmp(verb, "reread")) {
             printf("read %.2s", read(held, line, 2) == 2 ? line : "?\n");
         } else if (!strcmp(verb, "list")) {

@@ -186,6 +186,8 @@ impl Session<'_> {
             self.drop_outdated_copies(|| vec![path_of(fd)]);
             let cut = self.recorder.cut();
             self.in_job_directory(|_| inventory::list_written(&board(), cut, fd));
+        } else if board().ranks_here() != 0 && regrow_nfs::is_regular(regrow_sys::borrow(fd)) != Ok(true) {
+            super::parted::note_change(&board(), &table[fd].found.at.path);
         }
     }
 
