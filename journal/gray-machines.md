@@ -34,3 +34,17 @@ A spare that is in no set is not probed. Sweeps, gathers and the spreading of de
 
 A log did not spill once a whole budget only awaited checkpoints, on the guess that it then gained nothing. That holds if checkpoints are always too slow.
 But they are mostly late for a while, for somebody else's slow machine, and ranks stood still for 5 to 8 s with their spill unused.
+
+## Measured
+
+Two groups of five machines never exchange a message, and things happen to the first. These are single runs on a busy computer, with own schedules too.
+
+| A machine of the first group | The second group's longest pause, s |
+|---|--:|
+| is well | 0.05 to 0.19, and once 0.6 |
+| has a link of 10 Mbit/s. It was named within 40 s | 0.05, against 5 to 8 before |
+| is silent for 2 s, eight times | 0.05 |
+| is silent or killed, and replaced | 0.05 and 0.07 |
+| loses 5% of its packets | 0.04 |
+
+Their ranks read no clock. Ranks that do would go without lanes once a silent machine had kept 32 MiB of receipts from being freed, which was not measured.

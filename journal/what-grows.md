@@ -60,6 +60,45 @@ Every daemon applies each decision on the thread that answers heartbeats. `crate
 
 Not done: longer ticks for a daemon whose ranks are silent, which would make scripts wait longer for leases; and giving back what a daemon keeps after a round.
 
+## A checkpoint and a recovery on each machine
+
+With [own schedules](own-schedules.md) and [direct gathers](whom-a-recovery-asks.md), one rank on each machine, and ten machines in a rack:
+
+    cargo run --release -p regrow-sim -- scale --machines 10000 --ranks 1 --racks 1000 --spares 4 \
+        --lose one --model-consensus --calm-seconds 14 --seconds-a-loss 8
+
+| On the busiest machine | 100 machines | 1,000 | 10,000 |
+|---|--:|--:|--:|
+| Messages for each payload, over one checkpoint | 4.96 | 5.10 | 5.39 |
+| The same during the repair | 6.33 | 6.32 | 6.64 |
+| Messages of gathers, and of sweeps | 4 and 18 | 4 and 19 | 4 and 19 |
+| Peers during the repair | 18 | 19 | 19 |
+| Seconds from the loss to full redundancy | 7.0 | 7.0 | 7.0 |
+| **The simulator's** events for each machine | 3,736 | 3,665 | 3,577 |
+| its CPU time for each, ms, on a busy computer | 7 | 14 | 40 |
+| its memory for each, MiB | 0.49 | 0.45 | 0.89 |
+
+So the messages and the events do not grow. A greatest of 10,000 is a little more than one of 100. The ranks read no clock, so these gathers found nothing and asked no peer.
+
+**What had grown.** An earlier try took 10 GiB and did not finish. In a profile of 400 machines the checkers' and the programs' records were nearly all the memory, and a third was one tree for each message ever sent. That is now one map.
+Half of what is left at 10,000 grows with the square of the job: about 45 bytes for each pair of ranks (calculated from the last row). Each rank's tables for all others are [some of that](#10000-simulated-machines).
+The CPU time for each machine does grow. Profiles of a run of 1,000 machines and of the calm part of 4,000 were alike, with no function over 7%. That points to the computer's caches, but the roster's part in a repair was not measured apart.
+
+### More losses than are promised
+
+    cargo run --release -p regrow-sim --example excess_losses
+
+96 machines in eight racks exchange a halo, with k = 3. Each row is 100 runs, and none gave a wrong answer. The same program was built against 50d663ca for rounds.
+
+| Lost at once | Halted with rounds | With own schedules |
+|---|--:|--:|
+| 3 at random | 0 | 0 |
+| 5 at random | 2 | 2 |
+| 3 in a chain of senders, across racks | 0 | 0 |
+| 5 in such a chain | 0 | 1 |
+
+The price of own schedules is the last row. All these machines store equally fast, so the time between one's certificate and its neighbours' is short. Slow machines would lengthen it.
+
 ## 10,000 simulated machines
 
     cargo run --release -p regrow-sim -- scale --machines 10000 --ranks 1 --racks 250 --spares 48 \

@@ -43,6 +43,17 @@ Consensus now counts the ranks that have arrived, with one proposal for each mac
 
 **What is left.** A rank still has to hear from every rank that it has ever sent to. A receipt that closes an idle stream would end that, and would have to be repeated after each checkpoint. Not built.
 
+## Measured
+
+On a busy computer, with one run of each:
+
+| | 50d663ca | Now |
+|---|--:|--:|
+| A rank crashes while a stranger is paused for 15 s: until it runs again (`record/recovery-waits-for-a-machine-that-it-does-not-need`) | 15.0 s | 0.1 s |
+| One of 18 machines is lost while a stranger is paused for 9 s: from the verdict to the restore | 5.6 s | 0.04 s |
+
+The first row is the barrier's doing, and the second the gather's. The repair still ends only once the stranger answers a sweep.
+
 ## Checks
 
     cargo test -p regrow-sim --test carrying --test bugs
