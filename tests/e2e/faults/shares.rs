@@ -12,8 +12,7 @@ fn grids() -> Program {
 
 /// A job that keeps taking checkpoints, and has had enough for some blocks to be unchanged.
 fn busy(options: &str) -> Cluster {
-    let mut cluster =
-        Cluster::run(&format!("{options} --copies coded --checkpoint-every 1s {ON_DISK}"), &grids());
+    let mut cluster = Cluster::run(&format!("{options} --copies coded --checkpoint-every 1s"), &grids());
     cluster.wait_for_line("round").wait_for_checkpoints(3);
     cluster.wait_for_repair();
     cluster
@@ -92,7 +91,7 @@ fn shares_beside_a_whole_copy_outlast_its_machine_and_another() {
 #[test]
 fn a_holder_and_a_sender_may_go_while_shares_are_being_written_or_synced() {
     for call in [DiskCall::Write, DiskCall::Sync] {
-        let mut cluster = busy(SEVEN);
+        let mut cluster = busy(&format!("{SEVEN} {ON_DISK}"));
         cluster.hang_disk("m3", &[call]).wait_for_hang(&["m3"], call);
         crash(&mut cluster, &["m2", "m3"]);
         end(cluster);
@@ -101,7 +100,7 @@ fn a_holder_and_a_sender_may_go_while_shares_are_being_written_or_synced() {
 
 #[test]
 fn a_hung_disk_stops_no_coded_checkpoint_and_two_other_machines_may_still_go() {
-    let mut cluster = busy(SEVEN);
+    let mut cluster = busy(&format!("{SEVEN} {ON_DISK}"));
     cluster.hang_disk("m3", &DiskCall::ALL);
     wait_for_more_checkpoints(&mut cluster, 2);
     cluster.wait_for_repair();

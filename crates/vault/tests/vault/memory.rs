@@ -5,6 +5,7 @@ use crate::peers::{Fault, faulty_route};
 use crate::shares::Set;
 use crate::unchanged::generation;
 use crate::*;
+use std::os::unix::fs::FileExt;
 
 fn in_memory(machine: &Machine) -> u64 {
     machine.vault.holdings().in_memory >> 20
@@ -80,4 +81,36 @@ fn a_block_that_is_altered_on_its_way_into_memory_makes_no_copy() {
     assert!(!a.deposit_failure(route).is_empty());
     eventually(|| b.vault.holdings().in_memory == 0);
     assert!(b.events.try_recv().is_err());
+}
+
+/// Flips a bit in the page of a pool that begins with `start`. Only those are left out of core dumps.
+fn damage_page(start: &[u8]) {
+    let memory = fs::File::options().read(true).write(true).open("/proc/self/mem").unwrap();
+    let (mut range, mut found) = (0..0, vec![0; start.len()]);
+    for line in fs::read_to_string("/proc/self/smaps").unwrap().lines() {
+        let address = |text| u64::from_str_radix(text, 16).ok();
+        let bounds = line.split(' ').next().and_then(|it| it.split_once('-'));
+        range = bounds.and_then(|(first, end)| Some(address(first)?..address(end)?)).unwrap_or(range);
+        let is_it = |at: &u64| memory.read_exact_at(&mut found, *at).is_ok() && found == start;
+        if line.starts_with("VmFlags")
+            && line.contains(" dd")
+            && let Some(at) = range.clone().step_by(2 * MIB).find(is_it)
+        {
+            return memory.write_all_at(&[start[0] ^ 1], at).unwrap();
+        }
+    }
+    panic!("no page begins so");
+}
+
+#[test]
+fn damage_to_a_copy_in_memory_is_found_by_a_fetch_or_unasked_and_is_never_passed_on() {
+    for (size, is_fetched) in [(5 * MIB + 11, true), (5 * MIB + 12, false)] {
+        let (a, b, blob) = (Machine::with_memory(0), Machine::with_memory(100), blob(size));
+        a.vault.deposit(ID, blob.clone(), b.place);
+        assert_eq!(b.arrival(), ID);
+        damage_page(&blob.0[2 * MIB..][..64]);
+        assert!(!is_fetched || a.fetch(ID, b.place).unwrap_err().contains("damaged"));
+        assert!(matches!(b.event(), Event::Damaged { id: WHOLE, .. }));
+        eventually(|| b.vault.holdings().in_memory == 0);
+    }
 }
