@@ -289,7 +289,8 @@ impl Room {
         let ready =
             self.two_generations().min(for_copies).min(growth / 2 + self.pool.map_or(0, |it| it.held));
         let transfers = ForVault::within(self.usable().min(self.beside_given_logs()), self.ranks, growth);
-        ForVault { for_copies, most_for_copies, ready, ..transfers }
+        let for_fetches = self.pool.map_or(0, |_| growth.saturating_sub(self.images().max(self.regrowth)));
+        ForVault { for_copies, most_for_copies, for_fetches, ready, ..transfers }
     }
 
     fn images(&self) -> u64 {
@@ -367,6 +368,8 @@ pub struct ForVault {
     pub for_copies: u64,
     /// Beyond this they move there. With no disk, only those that have been superseded go.
     pub most_for_copies: u64,
+    /// For fetched checkpoints. It leaves the slack alone, since those for an archive may wait long for their file server.
+    pub for_fetches: u64,
     /// The pages that are worth making ahead, with those in use.
     pub ready: u64,
     /// For arriving copies that wait for the disk.
@@ -385,14 +388,28 @@ impl ForVault {
         let Some(Pool { held, measured, .. }) = pool else { return part };
         let half = part.growth.saturating_add(held) / 2;
         let most_for_copies = if is_store_in_memory { u64::MAX } else { half };
-        ForVault { for_copies: most_for_copies, most_for_copies, ready: measured.min(half), ..part }
+        ForVault {
+            for_copies: most_for_copies,
+            most_for_copies,
+            for_fetches: part.growth,
+            ready: measured.min(half),
+            ..part
+        }
     }
 
     /// Transfers get an eighth of what is `usable`.
     fn within(usable: u64, ranks: u64, growth: u64) -> ForVault {
         let is_frugal = usable / 8 < ranks.min(RANKS_IN_TRANSFER) * FULL_TRANSFERS;
         let buffers = if is_frugal { 0 } else { usable / 8 };
-        ForVault { for_copies: 0, most_for_copies: u64::MAX, ready: 0, buffers, is_frugal, growth }
+        ForVault {
+            for_copies: 0,
+            most_for_copies: u64::MAX,
+            for_fetches: 0,
+            ready: 0,
+            buffers,
+            is_frugal,
+            growth,
+        }
     }
 }
 
@@ -453,6 +470,7 @@ mod tests {
             let room = machine(8, state, 8 * (3 * state + 16 * MIB));
             assert!(taken(room) + room.images() <= room.memory, "{room:?}");
             let room = Room { pool: Some(Pool::default()), compressed_part: 0.05, ..room };
+            assert_eq!(room.for_vault(room.images()).for_fetches, 0);
             assert!(room.has_pool_for_all() && taken(room) + room.images() <= room.memory, "{room:?}");
         }
     }

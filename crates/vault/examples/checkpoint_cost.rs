@@ -105,6 +105,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             [] => Allowance { buffers: 2 * len, expected: 2 * len, ..Allowance::default() },
             _ => Allowance {
                 for_copies: u64::MAX,
+                for_fetches: u64::MAX,
                 ready: 2 * generation,
                 makes_ahead: true,
                 ..Allowance::default()

@@ -18,6 +18,8 @@ pub struct Allowance {
     pub for_copies: u64,
     /// Beyond this, those that are in memory are moved there.
     pub most_for_copies: u64,
+    /// For fetched checkpoints, from now on, with the ranks that are restored from them.
+    pub for_fetches: u64,
     /// The pages that are to be kept ready, with those in use, and whether those that lack are made before they are needed.
     pub ready: u64,
     pub makes_ahead: bool,
@@ -36,6 +38,7 @@ impl Default for Allowance {
         Allowance {
             for_copies: 0,
             most_for_copies: u64::MAX,
+            for_fetches: 0,
             ready: 0,
             makes_ahead: false,
             buffers: 0,
@@ -122,11 +125,10 @@ impl Pool {
         self.0.lock().unwrap().allowed.growth >= bytes
     }
 
-    /// Likewise for what is to stay there only briefly, and is not counted here.
+    /// Takes `bytes` for a fetch, if they are there.
     pub fn can_spare(&self, bytes: u64) -> bool {
-        let allowed = &mut self.0.lock().unwrap().allowed;
-        allowed.for_copies > 0
-            && allowed.growth.checked_sub(bytes).map(|left| allowed.growth = left).is_some()
+        let for_fetches = &mut self.0.lock().unwrap().allowed.for_fetches;
+        for_fetches.checked_sub(bytes.max(1)).map(|left| *for_fetches = left).is_some()
     }
 
     pub fn is_overfull(&self) -> bool {

@@ -262,13 +262,14 @@ fn can_make_ahead(state: &DaemonState) -> bool {
 }
 
 fn allow_vault(part: ForVault, expected: u64, makes_ahead: bool, vault: &Vault) {
-    let ForVault { for_copies, most_for_copies, ready, buffers, is_frugal, growth } = part;
+    let ForVault { for_copies, most_for_copies, for_fetches, ready, buffers, is_frugal, growth } = part;
     // The daemon maps its ranks' logs too.
     let mappable = getrlimit(Resource::As).current.map_or(u64::MAX, |limit| limit / 8);
     let (for_copies, ready) = (for_copies.min(mappable), ready.min(mappable));
     vault.allow(Allowance {
         for_copies,
         most_for_copies,
+        for_fetches,
         ready,
         makes_ahead,
         buffers,

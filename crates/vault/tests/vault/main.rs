@@ -96,10 +96,16 @@ impl Machine {
         Machine { vault, place, events, _serving: serving, dir }
     }
 
-    /// It keeps up to so many MiB of copies in memory.
+    /// It keeps up to so many MiB of copies in memory. Its store is on a disk, which the build's directory need not be.
     fn with_memory(mib: u64) -> Machine {
-        let machine = Machine::with(env!("CARGO_TARGET_TMPDIR"), ENDLESS, true);
-        machine.vault.allow(Allowance { for_copies: mib << 20, ..Default::default() });
+        let is_disk = |path: &&str| rustix::fs::statfs(*path).unwrap().f_type != libc::TMPFS_MAGIC;
+        let disk = [env!("CARGO_TARGET_TMPDIR"), "/var/tmp"].into_iter().find(is_disk).expect("a disk");
+        let machine = Machine::with(disk, ENDLESS, true);
+        machine.vault.allow(Allowance {
+            for_copies: mib << 20,
+            for_fetches: if mib > 0 { u64::MAX } else { 0 },
+            ..Default::default()
+        });
         machine
     }
 
