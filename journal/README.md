@@ -72,6 +72,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [One budget of memory](memory-budget.md) | each daemon measures what is free, divides the rest by one set of rules, and leaves room for the peaks that it has seen |
 | [Own schedules](own-schedules.md) | ranks call their neighbours to a checkpoint, and durability is decided among those, in place of rounds |
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
+| [One pass over a checkpoint](one-pass.md) | one thread feeds all shares while a stripe is in its cache, and blocks are still encrypted for each connection |
 | [Checkpoints in memory](checkpoints-in-memory.md) | copies stay in a pool of pages where they fit, and the store takes the rest |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Movers](movers.md) | deposits keep to spare CPUs, or else to common beats, and share one limit that keeps a link's queue short |

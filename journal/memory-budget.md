@@ -36,7 +36,7 @@ There were three causes.
 The same was tried under Linux 6.1 with control groups of version 2, which also count sockets, in the emulated computer. Five machines with a rank of 48 MiB each shared one group of 740 MiB.
 The kernel killed a rank before, and nothing now, in one run each.
 
-A pool for staging and shares can later take the parts that `for_staging` and `ForVault::growth` now give apart.
+Copies of checkpoints have since got [a part of it](checkpoints-in-memory.md).
 
 ## A model that grows at an output step
 
