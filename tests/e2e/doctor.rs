@@ -156,7 +156,7 @@ fn disks_that_are_small_unwritable_shared_or_not_shared_are_named() {
     clinic.afflict(1, "mount -o remount,size=20m store").afflict(2, "mount -o remount,ro store");
     clinic.afflict(3, "umount store").afflict(4, "umount store").afflict(5, "mount -t tmpfs own jobs");
     clinic.assert_finds(
-        &format!("{SMALL} {HOSTS} --rank-memory 8MiB --checkpoint-every 1us"),
+        &format!("{SMALL} {HOSTS} --rank-memory 8MiB --checkpoint-every 1us --checkpoints-in store"),
         &[
             ("FATAL store 10.9.0.1:", "checkpoints need 48.0 MiB"),
             ("FATAL store 10.9.0.2:", "Read-only"),
@@ -166,7 +166,7 @@ fn disks_that_are_small_unwritable_shared_or_not_shared_are_named() {
         ],
     );
     let too_large = [("FATAL memory", "need"), ("FATAL store", "need"), ("FATAL files", "archives need")];
-    clinic.assert_finds("--rank-memory 500TiB --archive-every 1h", &too_large);
+    clinic.assert_finds("--rank-memory 500TiB --archive-every 1h --checkpoints-in store", &too_large);
 }
 
 #[test]
@@ -174,9 +174,22 @@ fn a_store_is_sized_for_shares_unless_whole_copies_are_asked_for() {
     let clinic = Clinic::new();
     clinic.afflict(1, "mount -o remount,size=20m store");
     for (copies, need) in [("coded", "checkpoints need 80.0 MiB"), ("whole", "checkpoints need 144.0 MiB")] {
-        let options = format!("{SMALL} {HOSTS} --rank-memory 24MiB --copies {copies}");
+        let options = format!("{SMALL} {HOSTS} --rank-memory 24MiB --copies {copies} --checkpoints-in store");
         clinic.assert_finds(&options, &[("FATAL store 10.9.0.1:", need)]);
     }
+}
+
+#[test]
+fn a_machine_with_no_disk_is_warned_of_if_its_checkpoints_fit_in_memory_only_compressed() {
+    let clinic = Clinic::new();
+    let memory = "echo 'MemAvailable: 2097152 kB' >meminfo && mount --bind meminfo /proc/meminfo";
+    clinic.afflict(1, &format!("mount -o remount,size=20m store && {memory}"));
+    let found = [("warning memory 10.9.0.1:", "unless their checkpoints compress")];
+    clinic.assert_finds(&format!("{SMALL} {HOSTS} --rank-memory 512MiB"), &found);
+    clinic.assert_finds(
+        &format!("{SMALL} {HOSTS} --rank-memory 800MiB"),
+        &[("FATAL memory 10.9.0.1:", "needed")],
+    );
 }
 
 #[test]

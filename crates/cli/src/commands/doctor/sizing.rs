@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// A rank's share of its daemon, and its own inbox and outbox.
 const OVERHEAD: u64 = 32 << 20;
+/// Few models compress to less.
+const BEST_COMPRESSION: f64 = 0.3;
 const CORES_FOR_A_DAEMON: u64 = 2;
 /// The largest rank that fits is scaled from one of this size, since small ones are not stored as shares.
 const LARGE_RANK: u64 = 1 << 30;
@@ -140,7 +142,15 @@ fn check_memory(job: &Description, room: Room, name: &str, facts: &Facts, findin
     let full = least.saturating_add(job.log_memory.unwrap_or(BASIC_LOG_BUDGET).saturating_mul(ranks));
     let without_overflow = (3 * state + BASIC_LOG_BUDGET).saturating_mul(ranks);
     let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
-    if facts.memory < least {
+    let compressible = (in_memory(job, room).saturating_sub(2 * state)).saturating_mul(room.ranks) as f64;
+    if (least - (compressible * (1.0 - BEST_COMPRESSION)) as u64..least).contains(&facts.memory) {
+        let text = format!(
+            "{available} is available, and {} is needed for {ranks} unless their checkpoints compress, as those of most \
+             models do. If they do not, the job will say so. Then name a disk with --store.",
+            ByteSize(least)
+        );
+        findings.on(name).warn(Topic::Memory, text);
+    } else if facts.memory < least {
         let text = format!(
             "{available} is available, and {} is needed for {ranks}, checkpoints included. Use more machines, or ask \
              the scheduler for more memory.",
