@@ -45,7 +45,7 @@ The old one had a limit for each destination, with a floor of 40% of the best ra
 A destination that had once had the link to itself kept a floor of 40% of the whole link, so seven floors were far above it. And a connection that began behind a full queue took that for the least round trip.
 
 Now one limit serves the machine, since one mover feeds all of a checkpoint's shares at the pace of the slowest anyway. It follows the longest mean delay to any destination, and the least round trip outlives connections.
-It engages only once a queue has been seen, and stays above 65% of the link, so delay from elsewhere costs at most half as long again.
+It engages only once a queue has been seen. Whatever the delay, it rises while less than 55% of the link is achieved, and it is lifted for a repair, a stop, a move or a full log.
 
 `bench/router` gives each machine a link of 200 MB/s with a queue of 20 ms in each direction. A checkpoint needs 1.8 s of it. TCP is BBR. These are the second checkpoints:
 
@@ -59,9 +59,11 @@ It engages only once a queue has been seen, and stays above 65% of the link, so 
 The last rows also have [the single pass](checkpoints-in-memory.md), and the runs differ in how the daemons were bound, so this shows a direction and no more. The slow steps last about 3 s, which is 1.6 times what the link needs.
 
 - **A mean delay of 150 us kept the link 95% busy,** and steps of 215 us took half as long again. The last tenth of a link is not worth having.
-- **The floor stuck.** A link that had lost two thirds of its capacity stayed full, since the rate achieved was too near the floor to look like a new capacity. A unit test found it.
-  A lower capacity is now tried for a second, and is kept only if the delay ends. Lowering it on delay alone would have let a noisy network starve deposits.
-- **With beats, the capacity read 27% too high.** Acknowledgements are counted when blocks are sent, so a period could get the last one's. No period now counts for more than the limit.
+- **The first version starved deposits on real machines.** On a link of 170 MB/s whose round trips jitter by themselves, one machine sent 20 MB/s, and redundancy was not back 37 s after a loss, where it had taken 12 to 27.
+  By reading, the capacity was taken in the first 0.2 s, while a deposit gathered speed, and could grow only in periods without delay. It was also lowered on trial when the link stayed full, and one calm period made that final.
+  Now probes with no limit repeat while the limit is at a bound, for up to a twentieth of the time in the end, and the capacity never falls. The figures above are from before that change.
+  **The price:** a link that loses over a third of its capacity for good has a full queue at every checkpoint.
+- Jitter still counts as a queue, so on such a network deposits run at the floor. A percentile of the idle round trips would be a better base than their least, and was not built.
 - A priority in the socket does nothing in a switch with one queue, or in a tunnel. A window in place of a rate would need a wakeup for every block, which beats forbid.
 
 ## Beats
@@ -90,6 +92,19 @@ On a quiet 32-core EPYC virtual machine, one run each, with the single pass and 
 | 128 to 384 MiB, like a model's | 723, 464, 466 | 450 | | |
 | 1 GiB of noise, whose copies went to one disk | 2333, and no second | 1800 | 685, but it never became durable | 700 |
 
+With default settings, `bench/timeline build --state MIB --steps 230000 --loss 30` has 47.8 s of steps. One run each:
+
+| MiB | In all | Start | Exit | Checkpoints | Stall, of which detection is 3.5 s |
+|--:|--:|--:|--:|---|--:|
+| 32 | 60.6 | 0.2 | 0.3 | 0.33, 0.18, 0.15, 0.19 | 10.9 |
+| 256 | 62.5 | 0.4 | 0.4 | 1.42 | 11.8 |
+| 1024 | cut off at 85 | | | | |
+
+**The replay is the largest part,** and only a cheaper checkpoint shortens it. One of 32 MiB costs a quarter of what one of 256 does, and not an eighth. That fixed part was not traced.
+These runs came before copies were [partly kept in memory](checkpoints-in-memory.md), which changed the figures for 1 GiB.
+
+The exit needed no change. Five ranks of 400 MiB that ended in the middle of a deposit were gone 0.45 s after their result. The 14 to 23 s that ranks of 1 GiB once took were probably the shared disk's, and were not timed again.
+
 ## Nine machines
 
 **The target there, of 3 s lost, is missed.** With six ranks of 1 GiB on eight cores, at e42beb1b, a checkpoint still lost about 20 s, and was not durable when the job ended 41 s later.
@@ -103,6 +118,5 @@ The next thing to try is one pacer for the machine, which gives its connections 
 ## What stands in the way
 
 - **With no spare core, the cost is the daemons' CPU time.** That was 2.8 s for a GiB with 20 ranks, against 1.55 with five, which points at the memory. Only fewer copies help.
-- **The first checkpoint costs 1.6 to 1.7 times as much as later ones** on full cores, against a target of 1.3, and 1.3 with spare ones. Its pages have to be cleared on some core, and doing that ahead only moves the cost.
 - **A slow link still costs three times the limit** on full cores. The simulated router's own work is on the ranks' cores there, at its own moments, as a real card's interrupts would be.
 - Beats were chosen by a simulation of 4,096 ranks, in which unaligned work cost a deposit's whole length. They have run on five.
