@@ -47,4 +47,6 @@ Two groups of five machines never exchange a message, and things happen to the f
 | is silent or killed, and replaced | 0.05 and 0.07 |
 | loses 5% of its packets | 0.04 |
 
-Their ranks read no clock. Ranks that do would go without lanes once a silent machine had kept 32 MiB of receipts from being freed, which was not measured.
+Their ranks read no clock. Ranks that do go without lanes once a silent machine has kept 32 MiB of receipts from being freed, since a sweep needs every machine.
+A pair that read the clock 150 times a step got there within 3 s of a stranger's pause, with `--failure-timeout 60s`. Its longest gap was 0.12 s, but it fell from about 15,000 steps a second to 2,000.
+It had its pace back some 15 s after the stranger woke, since a rank that has refused a lane gets none for 20 s. Sweeps among peers alone would end that, and are not built.
