@@ -100,6 +100,12 @@ What remains is mostly the log. In a short run its pages are all touched for the
 two to ten times as long as under Open MPI, on that overloaded computer. Once the log was warm, clearing scratch memory and combining were an eighth to a fifth
 of a rank's work on the bytes, and the rest was copies and checksums.
 
+## Indexed datatypes
+
+A datatype with a block for each cell of a mesh took 20 times MPICH's time to make, since its constructor kept a whole shape for each block. Blocks of one length are now one list of places,
+which packing walks in a tight loop, and other blocks are joined one by one. Making, packing and freeing five types of two million blocks took 147 and 344 ms on a busy computer, against MPICH's 419 and 315.
+The process had 149 MiB, against 138.
+
 ## Known weaknesses
 
 - Only members that are consecutive in a communicator count as sharing a machine. One that interleaves machines gains nothing.

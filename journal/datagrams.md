@@ -10,7 +10,7 @@ The kernel's TCP took 35 us of the halo's step of 220, with two writes that were
 ## What the kernel costs
 
 Eight processes form a ring on eight cores of a virtual Zen 5, with Linux 7.3 and loopback. In each step each computes for 100 us, writes 2,900 B to both neighbours, and polls until it has heard from both.
-These are microseconds for a step, in two runs of a small C program. *Exchange* includes waiting.
+These are microseconds for a step, in two runs of `wires.c`, which is in [a patch](patches/lane-races.patch). *Exchange* includes waiting.
 
 | | Writes | Reads | Exchange |
 |---|---|---|---|
@@ -59,6 +59,32 @@ A rank with unconfirmed datagrams sleeps for 2 ms at most.
 ## Results
 
 Steps of the halo were switched between the two ways every 500, with 8 bound ranks as 4 machines on the Zen 5. In three runs the median step took 154.3, 153.3 and 156.5 us with datagrams, and 159.9, 159.0 and 162.1 without.
+
+These are the same for 20 unbound ranks as 5 machines, on a quiet computer with only AVX2. The patch has the switches, and `bench/ab` runs them.
+
+| Median step, us | | | |
+|---|--:|--:|--:|
+| **datagrams** | 178.4 | 209.2 | 190.1 |
+| only TCP, with the same sockets polled | 187.8 | 211.9 | 198.1 |
+| seven looks in eight poll only the sockets of datagrams | 178.0 | 206.7 | 189.4 |
+| those looks read them with no poll | 178.3 | 209.6 | 190.6 |
+| 16 looks at the rings between polls | 178.1 | 203.6 | 188.3 |
+
+So datagrams gain 3 to 9 us, where the small program had promised 12 to 16. Polls take about half of the kernel's time in a profile, and the guess was that cheaper ones would help. They only fill a wait.
+The halo of `bench/messages` went from 1.19 to 1.37 of Open MPI's time at 8 B to 0.91 to 1.03, and from 1.45 to 1.96 at 1 KiB to 1.17 to 1.37. That includes the shorter path through the rank, which came at the same time.
+
+**No gain of a whole run is established.** `bench/same-cores build named ocean --seconds 4` gave these seconds for the loop. Such runs go by their start, their growing logs and their slowest steps.
+
+| | `named` | `ocean` |
+|---|---|---|
+| Open MPI | 3.67 to 4.59 | 4.38 to 5.07 |
+| just before datagrams | 4.04, 4.14, 4.24 | 5.48, 5.49, 5.50 |
+| by turns with that: datagrams, under the first rule | 4.13, 4.11, 4.03 | 5.43, 5.12, 5.30 |
+| 50d663ca | 4.31, 4.67, 3.70 | 5.37, 5.46, 5.22 |
+| by turns with that: 25ebe942, which has many other changes too | 3.86, 5.01, 4.98 | 5.42, 5.26, 5.81 |
+
+The two slow runs of `named` are not explained. Each followed heavy jobs, which those of 50d663ca did not.
+An independent test dropped, repeated, altered, reordered and blocked datagrams in 58 jobs, and all answers were right. A sleeping sender's lost last datagram came within 0.3 s.
 
 ## The seam for other wires
 

@@ -109,6 +109,44 @@ Between machines no gain is established for a ping-pong or a halo, so the larger
 | Allgather | 1.16 1.08 1.83 | 1.35 1.27 1.24 | 1.34 1.16 1.11 | 1.59 1.47 1.33 | 1.25 1.26 1.28 | 1.38 1.45 1.75 |  |
 | after | 1.19 4.28 1.75 | 1.96 12.96 3.07 | 1.21 3.15 1.42 | 1.28 1.32 1.20 | 1.03 0.92 0.97 | 1.27 0.97 1.28 |  |
 
+## The cipher as the copy
+
+Between machines a byte was copied into a record and encrypted there, then decrypted, moved within the buffer and copied to a ring. Now a frame of 6 KiB or more has a record to itself,
+which is sealed out of the log and opened into the ring. That saves three copies with [AWS-LC](cipher.md). `ring` works only in place, so there it saves one at most.
+The stream's digest stays beside the tag: replay is checked by it, and it covers the log and the rings, which the tag does not.
+
+**No gain is established.** The copies that went were within the cache. These are times over Open MPI's on `5x4`, by turns on the quiet computer, which has only AVX2.
+
+| | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|---|---|---|---|
+| halo, before | 1.83 1.83 2.05 | 2.82 2.47 2.35 | 3.01 3.01 2.58 | 1.92 2.05 2.29 |
+| after | 1.98 1.96 1.69 | 2.77 3.01 2.25 | 3.19 3.60 3.51 | 2.01 2.43 2.32 |
+| after, with protection off | 1.59 1.61 1.32 | 2.10 2.44 1.54 | 2.10 2.64 2.39 | 1.85 2.51 2.05 |
+| allreduce, before | 1.29 1.43 1.44 | 1.27 1.29 1.51 | 2.10 1.84 2.08 | 1.69 1.49 1.61 |
+| after | 1.31 1.37 1.39 | 1.22 1.31 1.20 | 1.85 2.04 1.94 | 1.27 1.41 1.62 |
+| after, with protection off | 1.16 1.21 1.18 | 1.09 1.11 1.03 | 1.18 1.27 1.37 | 1.25 1.27 1.34 |
+
+Three limits stand between these and targets of 1.3 and 1.15.
+
+- **The growing log** is the gap between the last two rows of each: a fifth to a third of the time up to 1 MiB. It ends at the first checkpoint.
+- **The cipher.** A MiB takes 55 us at each end with AWS-LC on Zen 5, and 120 with `ring`. With the log's copy and two sums, that is 180 to 310 us on top of the kernel's work, which is all that Open MPI pays: about 150.
+  So over loopback a long message between machines takes at least twice Open MPI's time, by calculation. Only a link that is slower than the cores can hide that.
+- **Memory.** Open MPI's halo of 1 MiB takes four times what its copies do in a ping-pong, so 20 ranks probably use all of the memory's bandwidth. The log and a wide ring each add a pass through it. No counters could confirm that.
+
+These changes were switched within runs of `halo.c` with protection off, and none was kept ([patch](patches/lane-races.patch)). Figures are median steps in microseconds, in three runs.
+
+| | 32 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|
+| none | 543, 556, 535 | 4,578, 5,171, 5,466 | 20,120, 22,091, 27,288 |
+| take mail after each long send, while it is still in the cache | 628, 648, 637 | 4,749, 5,500, 5,431 | 20,337, 21,837, 26,126 |
+| rewind an empty wide ring, as a narrow one is | 536, 580, 522 | 4,500, 4,922, 5,448 | 20,750, 21,769, 26,337 |
+| writes of 240 KiB in place of 112 | | 4,778, 5,201, 5,872 | 21,352, 23,647, 27,768 |
+| of 48 KiB | 535, 579, 544 | 4,566, 4,667, 5,657 | |
+| lend from 32 KiB | 519, 551, 542 | 4,602, 4,992, 5,906 | |
+| never lend | 533, 571, 556 | 4,560, 4,859, 6,036 | |
+
+Reductions were left as they are. By calculation, clearing and copying their scratch memory is under a twentieth of their time.
+
 ## Results
 
 All of these are from before loans.
