@@ -47,6 +47,8 @@ It warned that the store may be too small for a loss, which is true if shares mu
 - **Pages should always be made ahead.** With a rank on every core that work costs as much whenever it is done, and more at each machine's own moment. So there the first two checkpoints make their pages, all at once.
   The first lost 1.15, 1.37 and 1.25 times what the third did, against an aim of 1.3. On nine virtual machines with cores to spare, making pages ahead still slowed the first 25 s, since a first touch there takes 3 s a GiB.
 - **A fetch may use whatever is free.** One for an archive can wait long for the file server, in the room that ranks have to double in. It now leaves that alone.
+- **An eighth of `ulimit -v` for the pool would be safe.** Under 1,600 MiB daemons still ran out of address space. glibc reserves 64 MiB for each thread's heap, and each thread of a fetch mapped the whole checkpoint.
+  Those heaps now get an eighth too, and a file is mapped 32 MiB at a time.
 - **The first test of the aim failed,** because daemons on one computer divided even a control group of their own. Each now keeps a shared lock on its groups' directories, which shows who else is in them.
 
 ## Not built: the same pages for staging and shares

@@ -1,6 +1,6 @@
 //! A file in memory, mapped so that it can be given huge pages.
 
-use crate::{Allowance, HUGE};
+use crate::{Allowance, BATCH, HUGE};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use std::io;
@@ -8,31 +8,28 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::ptr::null_mut;
 
-/// The start of a file, mapped where huge pages fit. The file need not be that long yet.
+const RESERVED: usize = (BATCH + HUGE) as usize;
+
+/// The start of a file, mapped where huge pages fit, and only a [`BATCH`] at a time, since `ulimit -v` may be low. The file need not be that long yet.
 pub struct Mapped<'a> {
     file: BorrowedFd<'a>,
     len: u64,
-    /// A huge page longer than `len`, so that an aligned place lies within it.
+    /// A huge page longer than a batch, so that an aligned place lies within it.
     reservation: *mut u8,
     allowance: Allowance,
 }
 
 impl<'a> Mapped<'a> {
-    /// Maps the whole huge pages among the first `len` bytes.
+    /// For the whole huge pages among the first `len` bytes.
     pub fn new(file: BorrowedFd<'a>, len: u64) -> io::Result<Mapped<'a>> {
         let len = len / HUGE * HUGE;
         // SAFETY: the kernel chooses the place.
-        let reservation = unsafe {
-            mmap_anonymous(null_mut(), (len + HUGE) as usize, ProtFlags::empty(), MapFlags::PRIVATE)?
-        };
-        let mapped = Mapped { file, len, reservation: reservation.cast(), allowance: Allowance::default() };
-        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
-        // SAFETY: this replaces only a part of the reservation.
-        unsafe { mmap(mapped.address(0).cast(), len as usize, access, flags, file, 0)? };
-        Ok(mapped)
+        let reservation =
+            unsafe { mmap_anonymous(null_mut(), RESERVED, ProtFlags::empty(), MapFlags::PRIVATE)? };
+        Ok(Mapped { file, len, reservation: reservation.cast(), allowance: Allowance::default() })
     }
 
-    /// Backs `range` with huge pages if it can, and changes no byte that the file has.
+    /// Backs `range`, which is at most a batch, with huge pages if it can, and changes no byte that the file has.
     pub fn make_huge(&mut self, range: Range<u64>) -> bool {
         let range = range.start..range.end.min(self.len);
         let mut allowance = std::mem::take(&mut self.allowance);
@@ -62,19 +59,22 @@ impl<'a> Mapped<'a> {
         fallocate(self.file, FallocateFlags::empty(), offset + HUGE - 1, 1).is_ok()
     }
 
-    fn address(&self, offset: u64) -> *mut u8 {
-        self.reservation.map_addr(|start| start.next_multiple_of(HUGE as usize) + offset as usize)
-    }
-
     fn advise(&self, range: Range<u64>, advice: libc::c_int) -> bool {
-        // SAFETY: the range is within the mapping, and neither advice changes its contents.
-        unsafe { crate::advise(self.address(range.start), (range.end - range.start) as usize, advice) }
+        assert!(range.end - range.start <= BATCH);
+        let place = self.reservation.map_addr(|start| start.next_multiple_of(HUGE as usize));
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
+        let len = (range.end - range.start) as usize;
+        // SAFETY: this replaces only a part of the reservation, and neither advice changes the file's contents.
+        unsafe {
+            mmap(place.cast(), len, access, flags, self.file, range.start).is_ok()
+                && crate::advise(place, len, advice)
+        }
     }
 }
 
 impl Drop for Mapped<'_> {
     fn drop(&mut self) {
         // SAFETY: the reservation is ours, and no reference into it outlives `self`.
-        let _ = unsafe { munmap(self.reservation.cast(), (self.len + HUGE) as usize) };
+        let _ = unsafe { munmap(self.reservation.cast(), RESERVED) };
     }
 }

@@ -2,6 +2,7 @@
 
 use regrow_protocol::Time;
 use regrow_protocol::roster::Roster;
+use rustix::process::{Resource, getrlimit};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,14 @@ pub fn give_back_large_buffers() {
     for (setting, bytes) in [(libc::M_MMAP_THRESHOLD, 256 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)] {
         // SAFETY: this takes no pointers, and glibc makes the change under its own lock.
         unsafe { libc::mallopt(setting, bytes) };
+    }
+}
+
+/// Each of glibc's heaps for threads takes 64 MiB of address space, and a deposit has many threads. They get an eighth of `ulimit -v`.
+pub fn keep_within_address_space() {
+    if let Some(limit) = getrlimit(Resource::As).current {
+        // SAFETY: this takes no pointers, and glibc makes the change under its own lock.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, (limit / 8 / (64 << 20)).clamp(1, 256) as libc::c_int) };
     }
 }
 

@@ -81,6 +81,7 @@ pub fn start(
     let me = credentials.me;
 
     crate::heap::give_back_large_buffers();
+    crate::heap::keep_within_address_space();
     crate::resident::lock_code(blocking);
     let mut launcher = Launcher::new(description.protection.then_some(&description.regrow_lib))?;
     launcher.code_server = Some(crate::code::serve(job, &store)?);
