@@ -61,6 +61,9 @@ checkpoints faster than that slack would take each other's calls for echoes.
 and each such pause stops the whole coupled job. So a deposit that has taken a second sends *delays* along the same streams, of a quarter of its time so far and 1 s at most. Those that captured with it make no call meanwhile,
 unless a log is full. A deposit that seems stuck sends no more. This is checked in the simulator, and has not been run on real machines.
 
+**A circular wait,** which a tester found on real jobs. A rank that was called again while it awaited its certificate kept its own batch open, and held its answer to senders that the certificate needed.
+Only the timeouts ended that: a ring of ten on five machines, with `--checkpoint-every 30ms`, took 3 to 8 checkpoints in 24 s. It takes 338 to 399 now that such a rank answers at once for light tails. For heavy ones it still holds its answer.
+
 ## Heavy tails
 
 Rounds discarded a capture rather than store [heavy tails](large-logs.md). Here waiting does as well, since a capture's tails only get shorter as its receivers capture later.

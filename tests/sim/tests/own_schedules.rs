@@ -243,3 +243,14 @@ fn every_promise_holds_when_faults_are_aimed_at_jumps() {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");
     }
 }
+
+/// A rank is then called again while it waits for its certificate.
+#[test]
+fn checkpoints_that_follow_at_once_on_shared_machines_do_not_wait_for_each_other() {
+    for (seed, every) in (0..).zip([10, 20, 30, 50].map(Duration::from_millis)) {
+        let mut scenario = Scenario { seed, checkpoint_every: every, ..leaning(Workload::ring(10, 3000)) };
+        (scenario.machines, scenario.transfer) = (5 + scenario.spares, Duration::from_millis(30));
+        let counts = checkpoints(Story::new(scenario).run_for(8 * SECOND), 10);
+        assert!(counts.iter().all(|&count| count >= 16), "every {every:?}: {counts:?}");
+    }
+}

@@ -47,7 +47,7 @@ impl Batches {
         };
         let Some((_, RankSlot::Hosted(hosted_rank))) = slots.get_mut(&rank) else { return };
         match *message {
-            Message::Ask(ref ask) => hosted_rank.handle_ask(ask, cx),
+            Message::Ask(ref ask) => hosted_rank.handle_ask(ask, &self.batch, cx),
             Message::Announce(ref announcement) => hosted_rank.handle_announcement(announcement),
             Message::Pledged { writer, number, is_certified } => {
                 hosted_rank.handle_pledged(from, writer, number, is_certified)
@@ -90,7 +90,8 @@ impl Batches {
     fn advance_ranks(&mut self, slots: &mut Slots, cx: &mut Context<impl World>) {
         let is_urgent = hosted_ranks_mut(slots).any(|it| it.is_urgent());
         let may_pledge = !hosted_ranks_mut(slots).any(|it| {
-            it.is_storing_for_batch() || !is_urgent && (it.is_joining(cx) || it.puts_off_pledge(cx))
+            it.is_storing_for_batch()
+                || !is_urgent && (it.keeps_open(&self.batch, cx) || it.puts_off_pledge(cx))
         });
         hosted_ranks_mut(slots).for_each(|it| it.advance_checkpoint(&mut self.batch, may_pledge, cx));
     }

@@ -47,10 +47,10 @@ impl HostedRank {
     }
 
     /// An answer is final, so a rank that is going to capture for the sender gives none until it has.
-    pub fn handle_ask(&mut self, ask: &Ask, cx: &mut Context<impl World>) {
+    pub fn handle_ask(&mut self, ask: &Ask, batch: &Durability, cx: &mut Context<impl World>) {
         let holds_answer = match ask.cut {
             Some(archive) => self.has_yet_to_capture_for(archive, ask.is_heavy),
-            None => self.will_capture_for(ask, cx),
+            None => self.will_capture_for(ask, cx) && (ask.is_heavy || !self.awaits_others(batch)),
         };
         if holds_answer {
             self.schedule.last_awaited = Some(cx.now);
@@ -81,6 +81,12 @@ impl HostedRank {
         } else {
             self.schedule.is_called && !is_stuck && !(is_enough && self.checkpoint_replicator.is_busy())
         }
+    }
+
+    /// Whether its next capture must wait for certificates, which may in turn be waiting for whoever asks.
+    fn awaits_others(&self, batch: &Durability) -> bool {
+        let is_stored = batch.has(self.incarnation_id.rank) && !self.is_storing_for_batch();
+        !self.schedule.is_capturing && (is_stored || !batch.is_open() && !batch.awaits_repair())
     }
 
     fn note_called(&mut self) {
@@ -132,8 +138,13 @@ impl HostedRank {
         Some((hint, self.log.uncovered_receivers().chain(self.incoming.uncovered_senders())))
     }
 
-    /// Whether it is about to capture, and should not find its machine's batch closed.
-    pub fn is_joining(&self, cx: &Context<impl World>) -> bool {
+    /// Whether its machine's batch should wait for it. A member can join only the next, once this one is over.
+    pub fn keeps_open(&self, batch: &Durability, cx: &Context<impl World>) -> bool {
+        self.is_joining(cx) && !batch.has(self.incarnation_id.rank)
+    }
+
+    /// Whether it is about to capture.
+    pub(super) fn is_joining(&self, cx: &Context<impl World>) -> bool {
         let is_recent = |time| cx.now < time + cx.config.limits.least_patience;
         let is_awaited = self.schedule.last_awaited.is_some_and(is_recent);
         self.schedule.is_capturing
