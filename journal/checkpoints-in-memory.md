@@ -49,6 +49,7 @@ It warned that the store may be too small for a loss, which is true if shares mu
 - **A fetch may use whatever is free.** One for an archive can wait long for the file server, in the room that ranks have to double in. It now leaves that alone.
 - **An eighth of `ulimit -v` for the pool would be safe.** Under 1,600 MiB daemons still ran out of address space. glibc reserves 64 MiB for each thread's heap, and each thread of a fetch mapped the whole checkpoint.
   Those heaps now get an eighth too, and a file is mapped 32 MiB at a time.
+- **The warning of too little memory could stay as it was.** It came falsely in two runs of the test: the first generation counted twice while it arrived, and a spare still held the checkpoint that it had fetched.
 - **The first test of the aim failed,** because daemons on one computer divided even a control group of their own. Each now keeps a shared lock on its groups' directories, which shows who else is in them.
 
 ## Not built: the same pages for staging and shares

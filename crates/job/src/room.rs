@@ -104,7 +104,10 @@ impl Room {
 
     /// Whether a store in memory needs more than there is, unless the checkpoints compress.
     pub fn may_be_outgrown_by_store(&self) -> bool {
-        self.is_store_in_memory && self.at_once() < self.images() + self.generations()
+        // As it will be at the capture of the second generation.
+        let second = self.generations().min(self.generation());
+        let then = Room { memory: self.memory.saturating_sub(self.generations() - second), ..*self };
+        self.is_store_in_memory && then.at_once() < self.images() + second
     }
 
     /// The [`memory`](Self::memory) with less than which a rank or the daemon may be killed.
@@ -247,8 +250,11 @@ impl Room {
         self.state.clamp(SMALLEST_LOG_BUDGET, SMALL_LOG_BUDGET)
     }
 
+    /// What is still to come of the first two. With no disk, what has arrived is no longer part of the free memory.
     fn generations(&self) -> u64 {
-        2u64.saturating_sub(self.checkpoints) * self.generation()
+        let arrived = self.pool.filter(|_| self.is_store_in_memory).map_or(0, |pool| pool.held);
+        let to_come = 2u64.saturating_sub(self.checkpoints) * self.generation();
+        to_come.min((2 * self.generation()).saturating_sub(arrived))
     }
 
     /// How much of a generation may have to wait for the disk.
@@ -503,6 +509,10 @@ mod tests {
         assert_eq!(room.for_staging(), None);
         let room = Room { compressed_part: 0.45, ..room };
         assert!(room.for_staging() >= Some(room.images()) && !room.may_be_outgrown_by_store());
+        let held = room.generation();
+        let pool = Some(Pool { held, ..Pool::default() });
+        assert!(!Room { memory: room.memory - held, pool, ..room }.may_be_outgrown_by_store());
+        assert!(Room { memory: room.memory - held, ..room }.may_be_outgrown_by_store());
     }
 
     #[test]

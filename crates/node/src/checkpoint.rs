@@ -120,6 +120,10 @@ impl Pinned {
         })
     }
 
+    pub fn is_fetched(&self) -> bool {
+        self.capture.is_none()
+    }
+
     /// Call before the staging memory is used again. A deposit that is still reading it then fails.
     pub fn revoke(&self) {
         self.revoked.store(true, Ordering::SeqCst);

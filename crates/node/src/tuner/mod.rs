@@ -152,7 +152,7 @@ impl Tuner {
         self.demand.tick(&sizes, state, now);
         let room = find_room(available, store, &sizes, &self.demand, machine, state);
         let room = Room { regrowth: self.regrowth(room, state, now), ..room };
-        self.shortages.note_size(room, state, now);
+        self.shortages.note_size(room, view, state, now);
         captures::choose(room, &sizes, machine, state, &mut self.shortages);
         self.shortages.check(room, view, state, now);
         let part = room.for_vault(available);

@@ -90,13 +90,22 @@ pub struct Shortages {
     grown: (u64, Time),
     /// The figures of a model that is still taking its memory would mislead.
     is_too_early: bool,
+    /// When a recovery last held memory that it will give back, and whether that was just now.
+    recovering: Option<Time>,
+    is_passing: bool,
     /// Since when every check has found the machine short of something.
     short_since: Option<Time>,
 }
 
 impl Shortages {
     /// Call first, at each review.
-    pub fn note_size(&mut self, room: Room, state: &DaemonState, now: Time) {
+    pub fn note_size(&mut self, room: Room, view: &View, state: &DaemonState, now: Time) {
+        let has_fetched =
+            state.rank_processes.values().any(|it| it.pinned.as_ref().is_some_and(|it| it.is_fetched()));
+        if has_fetched || view.state == JobState::Recovering {
+            self.recovering = Some(now);
+        }
+        self.is_passing = self.recovering.is_some_and(|last| now < last + SETTLING);
         if room.state > self.grown.0 + self.grown.0 / 32 {
             self.grown = (room.state, now);
         }
@@ -106,7 +115,8 @@ impl Shortages {
 
     /// It says each only once.
     pub fn say(&mut self, shortage: Shortage, room: Room, incarnation_id: IncarnationId, member: &Member) {
-        if !self.is_too_early && !self.said.contains(&shortage) {
+        let may_mislead = self.is_too_early || self.is_passing && shortage == Shortage::AtRisk;
+        if !may_mislead && !self.said.contains(&shortage) {
             self.said.push(shortage);
             let text = format!("{}{FIGURES}{}", shortage.text(), shortage.figures(room));
             member.propose(Proposal::Warn { incarnation_id, text });
