@@ -1,6 +1,7 @@
 //! A rank that fails leaves a bundle, from which it can be replayed alone. These are the walks of docs/replaying.md.
 
-use regrow_tests::{Job, Outcome, Program, User, output_of, repository, staged_build, succeed};
+use regrow_tests::{Job, Outcome, Process, Program, User, output_of, repository, staged_build, succeed};
+use rustix::process::Signal;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -257,4 +258,21 @@ fn a_job_keeps_its_code_if_no_bundle_can_be_written() {
     let mut job = Job::run("-n 5", &Program::new("blowing_up.c", "abort"));
     job.wait_for_line("rank 3 round 0").tell("job/bundles").tell("blow");
     assert!(job.finish_with(7).stderr.ends_with("rank 3 aborted the job with code 7.\n"));
+}
+
+#[test]
+#[should_panic(expected = "which the bundle lacks")]
+fn known_issue_a_bundle_that_lacks_a_silent_senders_messages_is_not_offered_for_replay() {
+    let options = "-n 5 --machines 5 --failure-timeout 20s --checkpoint-every 1h";
+    let mut job = Job::run(options, &Program::new("aborting_alone.c", ""));
+    let status = job.wait_for_line("ready").status();
+    let sender = status.machines.iter().find(|it| status.ranks_on(&it.name) == [0]);
+    let sender = sender.and_then(|it| Process::find(it.pid?)).expect("the sender has a daemon");
+    assert!(sender.signal(Signal::STOP));
+    job.tell("blow").wait_for_file("job/bundles/1");
+    sender.signal(Signal::CONT);
+    let outcome = job.finish_with(7);
+    if outcome.stderr.contains("To watch it happen") {
+        replay(&outcome.file("job/bundles/1"), &[]).assert(7, &[]);
+    }
 }
