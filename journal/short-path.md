@@ -106,6 +106,26 @@ and the two stay there for about 20 ms while the first core is idle. MPICH has n
 When all ranks clear their batches together, memory's bandwidth is the limit, and the halo's 7.8 KB cost 3.4 us a step while its log grows. The batches took about 5. One at a time they would be quicker, but each would stop all.
 So [the batches](log-growth.md) stay. Stalls of 0.2 s come where the host of a virtual machine has to supply the pages. A trimmed log takes no fault: its pages stay mapped, and the latest that was freed is used first.
 
+## Whole runs
+
+    bench/same-cores build one-machine named latency --seconds 2.5 --turns 1
+
+The builds ran by turns on one quiet computer, whose host kept the cores waiting for about 1 s in each minute. The later one has other work too, such as datagrams and own schedules.
+
+| Over the peer | 50d663ca | 0f6c5131 | Target |
+|---|---|---|--:|
+| `latency`, us | 1.15, 1.56, 1.18 | 0.86, 0.51, 0.53 | |
+| the same as a ratio, which the peer's placement decides | 7.2, 3.6, 6.2 | 1.8, 3.0, 1.2 | 1.4 |
+| `one-machine` | 1.73, 1.55, 1.74 | 1.58, 1.42, 1.49 | 1.10 |
+| its 99th percentile | 7.7, 4.5, 7.0 | 5.5, 3.4, 3.1 | |
+| `named` | 0.94, 1.12, 1.12 | **1.20, 1.17, 1.12** | 0.83 |
+| its 99th percentile | 1.3, 2.8, 2.4 | 2.6, 2.6, 3.4 | 1.2 |
+
+**Every target is missed, and `named` is no quicker, or slower.** With only the straight way, on another computer, it took 0.99, 1.00 and 1.09 against 0.97, 1.06 and 1.09. The cause was not found.
+
+**Going back mends only a part.** In one run of 24 ranks, steps of twice the length still added 36 us to a mean of 257. Bound, they added 4 to a mean of 205. Stalls of over 1.5 ms added 30 in both,
+so the daemon's work for each tick is still long. Binding ranks that fill a machine, and one table of receipts for it, are what is left to try.
+
 ## Polls and choices
 
 - **`testall` is bound by the kernel.** Its receipt is made when the last message has come, and no send may precede its saving. That takes each rank two more writes and reads as an asker, and two as a logger, about 45 us by TCP (calculated).
