@@ -122,6 +122,8 @@ The builds ran by turns on one quiet computer, whose host kept the cores waiting
 | its 99th percentile | 1.3, 2.8, 2.4 | 2.6, 2.6, 3.4 | 1.2 |
 
 **Every target is missed, and `named` is no quicker, or slower.** With only the straight way, on another computer, it took 0.99, 1.00 and 1.09 against 0.97, 1.06 and 1.09. The cause was not found.
+It does not show with 8 ranks as four machines on eight busy cores, and the daemons use no more time than before. In three turns there, the median step took 162 to 164 us at 50d663ca, 155 to 158 with this entry's changes, and 145 to 149 with datagrams too.
+The mean steps took 244, 172 and 172 us at first, and 161, 174 and 156 at last.
 
 **Going back mends only a part.** In one run of 24 ranks, steps of twice the length still added 36 us to a mean of 257. Bound, they added 4 to a mean of 205. Stalls of over 1.5 ms added 30 in both,
 so the daemon's work for each tick is still long. Binding ranks that fill a machine, and one table of receipts for it, are what is left to try.
