@@ -106,7 +106,11 @@ impl<N: Fn(Notice)> Server<'_, N> {
     }
 
     fn stream(&self, Stretch { from, to, range }: Stretch) -> Result<Extents, String> {
-        self.look(move |event_loop, _| {
+        self.look(move |event_loop, now| {
+            // A lane may have delivered what the daemon has yet to hear of.
+            if event_loop.state.rank_processes.contains_key(&from) {
+                event_loop.attend_rank(from, now);
+            }
             let state = &event_loop.state;
             let present = || state.rank_processes.get(&from).map(|it| it.log.recall(to));
             let held = state.bundles.sent_before_crash(from, to).cloned().or_else(present);
