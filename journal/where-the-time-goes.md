@@ -86,3 +86,20 @@ The halo benchmark ran with six ranks of noise on each machine of 8 cores, until
 
 The checkpoint lost about 22 s with five of eight cores idle, so the cause is the link's queue, and not the processor. The pace also wanders by a third with nothing under way,
 which is enough to explain a fall a minute before a checkpoint.
+
+## Nine machines after own schedules and paced deposits
+
+`estuary` ran with 72 ranks of 256 MiB for 15,000 steps, with default settings, and Regrow lost a machine at 40 s. Times are from the start to the exit. Every answer was MPICH's.
+
+| Build | Round trip, ms | MPICH, s | Regrow, s | Ratio | Stall | Redundancy is back after | Durable checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 25ebe942 | 1.4 | 110.6 | 81.3 | 0.74 | 10.4 | **not in 37 s** | **0 on most machines** |
+| e3ebe555 | 1.9 | 166.3 | **not ended after 215** | | | | |
+| a868dd03 | 1.4 | 98.2 and 128.5 | 85.3 | 0.87 and 0.66 | 10.9 | 10.3 | 3 |
+| a868dd03, with delay and jitter added | 4.7 | 152.1 | 124.4 and 113.4 | 0.82 and 0.75 | 13.0 and 10.0 | 11.8 and 9.1 | 5 and 3 |
+
+- **The first row found a fault that loopback had hidden.** The throttle took the network's own jitter for its queue, and held one machine's deposit to 20 MB a second and all repairs to 37, on links of 170. Deposits now have a floor, and repairs no limit.
+- **The second row is not explained.** The machines were given back before that run's record was read. Its build lacked the fix for a circular wait between batches, and three later runs did not repeat it.
+- With protection off the first row took 56.2 s, or 0.51 of MPICH's time. What stands between that and Regrow's is the stall of 10 s, and 5 to 7 s at each checkpoint, in which deposits still fill the link.
+
+The run on 250 machines has not been repeated with these changes.
