@@ -258,7 +258,9 @@ fn a_launcher_waits_for_daemons_behind_a_firewall_that_rejects_its_calls() {
 #[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
     let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");
-    let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5 --checkpoint-every 30s", &torrent);
+    // Checkpoints, and the pages that are made ahead for them, would be in the same memory.
+    let options = "-n 16 --slots 8 --machines 5 --checkpoint-every 30s --checkpoints-in store";
+    let mut cluster = Cluster::init(options, &torrent);
     cluster.shell("tc qdisc add dev lo root tbf rate 200mbit burst 256k latency 20ms");
     cluster.boot_all().wait_to_see("some messages to cross", |status| {
         status.ranks.iter().map(|rank| rank.deliveries).sum::<u64>() > 30_000
