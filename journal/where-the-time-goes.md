@@ -103,3 +103,18 @@ which is enough to explain a fall a minute before a checkpoint.
 - With protection off the first row took 56.2 s, or 0.51 of MPICH's time. What stands between that and Regrow's is the stall of 10 s, and 5 to 7 s at each checkpoint, in which deposits still fill the link.
 
 The run on 250 machines has not been repeated with these changes.
+
+## Twenty ranks on one computer
+
+    bench/same-cores build losses --seconds 90 --turns 1 --touch-memory
+
+The two builds ran by turns on a quiet computer, each beside Open MPI.
+
+| Build | Time over Open MPI's | The same for the 99th percentile of steps | Checkpoints |
+|---|---|---|--:|
+| f203bcb8, the last release | 1.18, 1.18, 1.17 | 2.14, 1.94, 1.87 | 3 |
+| 961ae0e8 | 1.09, 1.15, 1.19 | 2.04, 2.18, 2.21 | 6 |
+
+**That is no clear gain, and the slowest steps are a little worse.** By other runs' figures, six checkpoints on full cores cost about 6 s and the stall about 11, which is all of the 9 to 16 s by which Regrow was behind.
+So three things stand in the way: a [checkpoint](one-pass.md#a-whole-job) still takes 1 s of the ranks' cores, replay is hardly quicker than the first run, and [steps](short-path.md) are no quicker than Open MPI's.
+To reach 0.8, the steps alone would have to be well below that.
