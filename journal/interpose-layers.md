@@ -64,7 +64,8 @@ Each was kept through the conversion, and then settled in a commit of its own. A
 Two more were settled after that. A helper's `openat2` was neither claimed nor listed, which a whole job showed to give the same wrong answer as `mknod`.
 A traced program's `pwritev2` to stdout missed the log of `tee`, and is now refused, as its `sendfile` is.
 
-One remains: `futimens` is not listed for an own disk, though `utimes` is. That matters only for a file that the job has not written, whose times differ between machines anyway.
+The last was a change with an empty path, as `futimens` makes, which no list of an own disk had. Such a path now stands for its descriptor's file.
+Its test showed a second half: after a move, `fstat` of an input that was still open described the other computer's copy, even after an `fchmod`, which was listed. It now halts, as `stat` does.
 
 ## A race that the tests met
 

@@ -90,6 +90,16 @@ fn an_empty_file_is_not_missed_whichever_call_has_made_it() {
 }
 
 #[test]
+fn a_change_through_a_descriptor_that_only_reads_is_not_missed() {
+    let (closed, held) = ("2:close: *:wait:go 2:marked:/mnt/f", "*:wait:go 2:marked:");
+    for (call, look) in [("futimens", closed), ("utimensat", held), ("fchmod", held)] {
+        let (options, steps) =
+            (format!("{SPARE} --checkpoint-every 1h"), format!("2:open:/mnt/f 2:mark:{call} {look}"));
+        assert_says_after(EVERYWHERE, &options, PLAIN, &steps, "lose b; finish", LEFT);
+    }
+}
+
+#[test]
 fn a_lost_file_leaves_a_doubt_if_another_computers_rank_aborts_with_code_0() {
     let steps = "2:large-write:/mnt/f *:wait:go 0:abort";
     assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has ended without /mnt/f", "exit 1"]);

@@ -42,6 +42,18 @@ int main(int argc, char **argv) {
             printf(pwrite(held, "0", 1, 0) == 1 ? "wrote\n" : "missing\n");
         } else if (!strcmp(verb, "reread")) {
             printf("read %.2s", read(held, line, 2) == 2 ? line : "?\n");
+        } else if (!strcmp(verb, "mark")) {
+            /* It changes the open file's times or mode, by the call that `path` names. */
+            struct timespec times[2] = {{7, 0}, {7, 0}};
+            int failed = !strcmp(path, "futimens") ? futimens(held, times) : !strcmp(path, "fchmod") ? fchmod(held, 0700)
+                         : utimensat(held, "", times, AT_EMPTY_PATH);
+            printf(failed ? "missing\n" : "done\n");
+        } else if (!strcmp(verb, "marked")) {
+            struct stat it;
+            int failed = *path ? stat(path, &it) : fstat(held, &it);
+            printf(!failed && (it.st_mtime == 7 || (it.st_mode & 0777) == 0700) ? "marked\n" : "its mark is missing\n");
+        } else if (!strcmp(verb, "close")) {
+            close(held);
         } else if (!strcmp(verb, "list")) {
             printf(glob(path, 0, NULL, &found) ? "missing\n" : "listed\n");
         } else if (!strcmp(verb, "mkdir") || !strcmp(verb, "unlink") || !strcmp(verb, "run")) {

@@ -20,7 +20,7 @@ use regrow_shm::Board;
 use regrow_sys::paths::{MOST_LINKS, join, parent, show, start_of_last};
 use regrow_sys::process::{is_command, real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
-use regrow_sys::{Edited, End, Made, Op, Place, Syscall, Transfer, at, borrow, halt_by, role};
+use regrow_sys::{Edited, End, Made, Op, Place, Syscall, Target, Transfer, at, borrow, halt_by, role};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
@@ -110,8 +110,11 @@ fn descend(directory: RawFd, mut path: &[u8], rest: &mut Vec<Vec<u8>>) -> Vec<u8
     }
 }
 
-/// The absolute path that a call means. Its directories need not be here.
+/// The absolute path that a call means. Its directories need not be here. An empty one stands for the descriptor's own file.
 fn named(call: Syscall, place: Place, follows: bool) -> Vec<u8> {
+    if call.path(place.argument).is_empty() {
+        return path_of(place.directory);
+    }
     let (mut rest, mut links) = (Vec::new(), 0);
     let mut here = descend(place.directory, call.path(place.argument), &mut rest);
     while let Some(part) = rest.pop() {
@@ -143,6 +146,16 @@ fn may_elect_by_mkdir() -> bool {
         || is_command(&["mkdir"]) && line().split(|&byte| byte == 0).any(is_lenient))
 }
 
+/// For a look through a descriptor, which may be another computer's copy of an input. A log goes on in an empty stand-in,
+/// which the C library examines before it writes there.
+fn examined(fd: RawFd) -> Vec<(Vec<u8>, Use)> {
+    let is_input = fd >= 0
+        && rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::WRONLY))
+        && system_of(borrow(fd)).is_ok_and(is_own_disk)
+        && rustix::fs::fstat(borrow(fd)).is_ok_and(|it| it.st_mode & S_IFMT == S_IFREG);
+    Vec::from_iter(is_input.then(|| (path_of(fd), Use::Read)))
+}
+
 /// The names on which a call depends.
 fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
     let place = match call.op() {
@@ -151,6 +164,10 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         | Op::Copy { from: End { fd, .. }, .. }
         | Op::Map { fd: Some(fd), .. } => {
             return vec![(path_of(fd), Use::Read)];
+        }
+        Op::Look { file: Target::Open(fd), .. } => return examined(fd),
+        Op::Look { file: Target::Name(place), .. } if call.path(place.argument).is_empty() => {
+            return examined(place.directory);
         }
         Op::Exec(place) => Some(place),
         op => op.place(),
@@ -286,11 +303,11 @@ fn is_vain_removal(is_for_directory: bool, path: &[u8]) -> bool {
 fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change)> {
     let op = call.op();
     let (is_in_place, is_attribute) = match op {
+        Op::Edit(_, edited) => (true, edited.is_attribute()),
         _ if call.path(place.argument).is_empty() => return Vec::new(),
         Op::Open { flags, .. } if flags & (O_WRONLY | O_CREAT | O_TRUNC) != 0 && flags & O_PATH == 0 => {
             (true, false)
         }
-        Op::Edit(_, edited) => (true, edited.is_attribute()),
         // A socket, a pipe or a device holds nothing.
         Op::Make(_, Made::Node { mode }) if !matches!(mode & S_IFMT, 0 | S_IFREG) => return Vec::new(),
         Op::Make(..) | Op::Link { .. } | Op::Remove { .. } | Op::Move { .. } => (false, false),
@@ -375,10 +392,7 @@ fn note_changed_paths(board: &Board<BorrowedFd>, call: Syscall) {
         _ = counts(path) && parted::note_change(board, path);
     };
     for place in call.places().filter(|_| crate::script::may_change(call)) {
-        let path = match call.path(place.argument) {
-            [] => path_of(place.directory),
-            _ => named(call, place, false),
-        };
+        let path = named(call, place, false);
         let kind = rustix::fs::lstat(&path[..]).map(|it| it.st_mode & S_IFMT);
         note(&path, matches!(call.op(), Op::Move { .. }) && kind == Ok(S_IFDIR));
         if kind == Ok(S_IFLNK) {
@@ -464,6 +478,25 @@ mod tests {
         assert_eq!(listed(SYS_lchown, "link", 0), []);
         assert_eq!(listed(SYS_mknod, "new", 0o600), [(at("new").into(), Change::Made { is_new: true })]);
         assert_eq!(listed(SYS_mknod, "new", S_IFIFO), []);
+    }
+
+    #[test]
+    fn an_empty_path_lists_the_file_of_its_descriptor() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [path, second] = ["file", "second"].map(|name| format!("{}/{name}", home.path().display()));
+        let file = std::fs::write(&path, "").and_then(|()| std::fs::File::open(&path)).unwrap();
+        let (fd, empty) = (std::os::fd::AsRawFd::as_raw_fd(&file) as usize, c"".as_ptr() as usize);
+        let listed = |call: Syscall| changes(call, call.place().unwrap(), &Viewer::default());
+        for number in [SYS_utimensat, SYS_futimesat, SYS_fchownat, SYS_fchmodat2] {
+            for name in [0, empty] {
+                let call = Syscall { number, args: [fd, name, 0, 0, 0, 0] };
+                assert_eq!(listed(call), [(path.clone().into(), Change::Written)], "{number}");
+            }
+        }
+        let second = second + "\0";
+        let link = Syscall { number: SYS_linkat, args: [fd, empty, fd, second.as_ptr() as usize, 0, 0] };
+        assert_eq!(listed(link)[0], (path.into(), Change::Linked));
+        assert_eq!(listed(Syscall { number: SYS_unlinkat, args: [fd, empty, 0, 0, 0, 0] }), []);
     }
 
     #[test]
