@@ -11,6 +11,7 @@ from pathlib import Path
 
 import processes
 from kit import mpich_commands
+from trials import SLOW_SECONDS
 
 SAMPLE_EVERY = 1
 ASK_EVERY = 3
@@ -73,6 +74,7 @@ class Run:
             self.daemon = subprocess.Popen([self.regrow, "node", self.job, "--name", self.address], stderr=log)
         if self.has_console:
             self.threads = [threading.Thread(target=work) for work in (self.attach, self.watch)]
+        self.threads += [threading.Thread(target=self.limp, args=[start + after]) for after, victims in self.trial["slowed"] if self.address in victims]
         for thread in self.threads:
             thread.start()
         mine = [start + after for after, victims in self.trial["faults"] if after and self.address in victims]
@@ -81,14 +83,14 @@ class Run:
             self.sample()
             time.sleep(max(0, min(SAMPLE_EVERY, until - time.time())))
         self.record.update(busy=processes.busy_seconds() - busy, ended=time.time(), code=self.daemon.poll())
+        if not mine:
+            self.read_counters()
         if self.record["code"] is None:
             # A stopped process closes no connection, and answers nothing, as when the power fails.
             self.daemon.send_signal(signal.SIGSTOP if mine else signal.SIGKILL)
             processes.send(processes.descendants(), signal.SIGSTOP if mine else signal.SIGKILL)
         for thread in self.threads:
             thread.join()
-        if self.record["code"] is not None:
-            self.read_counters()
         self.record["log"] = (self.scratch / "daemon.log").read_text()[-2000:]
         return self.record
 
@@ -96,6 +98,14 @@ class Run:
         processes.send(processes.descendants(), signal.SIGKILL)
         self.daemon.wait()
         shutil.rmtree(Path(self.plan.store) / self.address, ignore_errors=True)
+
+    def limp(self, since):
+        time.sleep(max(0, since - time.time()))
+        pids = [self.daemon.pid, *processes.descendants([self.daemon.pid])]
+        while time.time() < since + SLOW_SECONDS and self.daemon.returncode is None:
+            for number in (signal.SIGSTOP, signal.SIGCONT):
+                processes.send(pids, number)
+                time.sleep(0.1)
 
     def sample(self):
         if usage := processes.usage(self.daemon.pid):
@@ -116,7 +126,7 @@ class Run:
             if self.trial["is_watched"] and (status := self.ask("status")):
                 counted = sum(rank["deliveries"] > 0 for rank in status["ranks"])
                 summary = {"state": status["state"], "can_lose": status["can_lose"], "counted": counted}
-                summary["checkpoints"] = min(rank["checkpoints"] for rank in status["ranks"])
+                summary["checkpoints"] = min((rank["checkpoints"] for rank in status["ranks"]), default=0)
                 self.record["statuses"].append({"time": asked, "seconds": time.time() - asked, **summary})
 
     def read_counters(self):

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 SIZES = (8, 32, 128)
+SLOW_SECONDS = 20
 PATTERNS = {
     "inward": "-d 500 named:8:10 any:8:10 named:65536 any:65536 gather:512 gatherv:16384 ring:8:100",
     "print": "print:80:10 print:8192:2 ring:8:50",
@@ -20,6 +21,8 @@ class Trial:
     size: int = 0
     # Seconds after the daemons start, and the machines that then fall silent. With None, you cut them off.
     faults: list = field(default_factory=list)
+    # The same for machines that then get only half of their time, for SLOW_SECONDS.
+    slowed: list = field(default_factory=list)
     # Whether `regrow status` is timed throughout. That would spoil a measurement of costs.
     is_watched: bool = False
     # Arguments for programs/sequential.c, if that can compute the answer soon enough.
@@ -48,6 +51,13 @@ def catalogue(options):
         "fault": Trial(short, faults=in_turn(one), is_watched=True, sequential=short[1:]),
         "watched": Trial(short, is_watched=True, sequential=short[1:]),
     }
+    # One loss, two at once, a rack, and a loss 5 s into another's recovery. Before those, a machine is slow.
+    timed, brief = halo("noise", 100, steps["brief"]), in_turn(one, two, last_rack, [machines // 4])
+    brief.append((brief[-1][0] + 5, [machines * 2 // 3]))
+    slowed = [(options.gap // 4, [machines // 5])]
+    trials["brief"] = Trial(timed, faults=brief, slowed=slowed, is_watched=True, sequential=timed[1:])
+    calm = halo("noise", 100, steps["calm"])
+    trials |= {f"calm-{protection}": Trial(calm, ["--protection", protection], machines, sequential=calm[1:]) for protection in ("on", "off")}
     trials |= {name: Trial(["patterns", *arguments.split()], size=machines) for name, arguments in PATTERNS.items()}
     for period in (1000, 5000):
         load = ["receipt-load", "--rate", "40000", "--seconds", "45", "--period", str(period)]
