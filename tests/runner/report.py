@@ -43,7 +43,7 @@ def print_totals(results: list[Result]) -> Counts:
         print(f"{counts.passed:6} {counts.failed:6} {counts.skipped:7} {counts.expected:8} {began:6.0f} {ended:6.0f} {seconds:8.0f} {work:13.0f}  {step}")
     for it in results:
         if it.counts.failed:
-            print(f"FAILED {it.task}")
+            print(f"FAILED {it.task}", *it.reason, sep="\n    ")
     counts = total(it.counts for it in results)
     print(f"{counts.expected} expected failures, which the known issues in README.md explain")
     print(f"{counts.passed} passed, {counts.failed} failed, {counts.skipped} skipped")

@@ -22,6 +22,7 @@ DISK_RESERVE = 3 * GB
 KEPT_AT_MOST = 1 * GB
 # A test that hangs is ended after so many seconds, so that the run can name it.
 TIME_LIMIT = 3600
+REASON_LINES = 3
 
 
 @dataclass
@@ -39,6 +40,14 @@ class Result:
     counts: Counts
     began: float
     cost: Cost
+    reason: list[str]
+
+
+def reason_in(output: str) -> list[str]:
+    """A Rust test's panic, or else the last lines. A log that is cut short keeps only these."""
+    lines = [line for line in output.splitlines() if line.strip()]
+    first = next((number for number, line in enumerate(lines) if "panicked at" in line), max(0, len(lines) - REASON_LINES))
+    return [line[:200] for line in lines[first : first + REASON_LINES]]
 
 
 class Scheduler:
@@ -111,7 +120,7 @@ class Scheduler:
         if status != 0 and not counts.failed:
             counts = Counts(failed=1) if sum(counts) <= 1 else counts._replace(failed=1)
         cost = Cost(seconds, (usage.ru_utime + usage.ru_stime) / seconds)
-        self.results.append(Result(it.task, counts, it.began - self.began, cost))
+        self.results.append(Result(it.task, counts, it.began - self.began, cost, reason_in(output) if counts.failed else []))
         self.tell(self.results[-1], output)
         self.tidy(it.temporary, counts)
         return True
