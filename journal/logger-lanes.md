@@ -92,3 +92,10 @@ But the rule is there for networks that run in software, and no such cluster was
   Not holding out for forecast choices made `waitany` and `waitsome` no quicker (1.14 and 1.13, against 1.08 and 1.09).
 - With 5 ranks on 5 machines and 5 cores, where loggers compute and the master leaves nearly all to its daemon, `master` took 530 486 481 524 us with carrying and logger lanes,
   and 469 478 450 423 with neither. Which of the two costs that tenth was not found.
+
+## A test with the wrong witness
+
+The two tests that stop the master's daemon failed in 3 of about 90 runs on a loaded computer, and often needed dozens of tries. The release before did no better in the same trial.
+The master did go on dealing, to ranks 1 to 3. But the witness was rank 4, which looks for files, so its sends are held. When it sleeps its daemon ships them, by way of the receiver's daemon, which was the stopped one.
+The tests now read rank 3's count of tasks from its memory, and ask for 20 of its own where they asked for 20 in all. Sixty runs then passed, in 3 s each.
+The first guesses were the new datagrams and the rule for gray machines. Neither was involved.

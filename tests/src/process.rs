@@ -68,6 +68,13 @@ impl Process {
         fs::read_dir(format!("/proc/{}/{directory}", self.pid)).map_or(0, |entries| entries.count() as u64)
     }
 
+    /// The word at this address in its memory.
+    pub fn peek(self, address: u64) -> u64 {
+        let (memory, mut word) = (fs::File::open(format!("/proc/{}/mem", self.pid)).unwrap(), [0; 8]);
+        memory.read_exact_at(&mut word, address).unwrap();
+        u64::from_ne_bytes(word)
+    }
+
     /// The first word of each MiB of its open memfd whose name contains `name`.
     pub fn sample_memfd(self, name: &str) -> Vec<[u8; 8]> {
         let mut files = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();

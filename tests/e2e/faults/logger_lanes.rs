@@ -6,6 +6,7 @@ use rustix::process::Signal;
 const FIVE: &str = "-n 5 --machines 5 --spares 2 --receipts loggers";
 /// A send after a capture waits for the daemon, and so would one whose machine had been given up.
 const PATIENT: &str = "--checkpoint-every 1h --failure-timeout 10s";
+const COUNTS_AT: &str = "counts at 0x";
 
 fn start(options: &str, how: &str) -> Cluster {
     let mut cluster = Cluster::run(options, &Program::new("dealer.c", how));
@@ -14,21 +15,24 @@ fn start(options: &str, how: &str) -> Cluster {
     cluster
 }
 
-/// Stops the master's daemon, and returns once tasks have been dealt since. No daemon has saved their receipts.
+/// Stops the master's daemon, and returns once rank 3 has been dealt tasks since. No daemon has saved their receipts.
+///
+/// Rank 4 is no witness. Its looks at files hold its sends, which its daemon then ships by way of the stopped one.
 fn deal_without_the_daemon(cluster: &mut Cluster) {
-    let daemon = cluster.daemon("m0").unwrap();
+    let (daemon, worker) = (cluster.daemon("m0").unwrap(), cluster.process_of(3));
+    let printed = cluster.wait_for_line(COUNTS_AT).stdout();
+    let address = printed.lines().find_map(|line| line.strip_prefix(COUNTS_AT)).unwrap();
+    let tasks = || worker.peek(u64::from_str_radix(address, 16).unwrap());
     // On a loaded computer a lane is given up now and then, and only the daemon can make another.
-    for word in 0..50 {
-        cluster.wait_for_logger_lanes(0);
+    for _ in 0..50 {
+        cluster.wait_for_deliveries(&[3]).wait_for_logger_lanes(0);
         assert!(daemon.signal(Signal::STOP));
         cluster.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
-        let line = format!("went on {word}");
-        if cluster.tell(&format!("word{word}")).comes_within(2, |job| job.stdout().contains(&line)) {
+        let before = tasks();
+        if cluster.comes_within(2, |_| tasks() > before + 20) {
             return;
         }
         daemon.signal(Signal::CONT);
-        // Only a busy stream gets a lane, and none is busy while the daemon is stopped nearly all the time.
-        cluster.wait_for_line(&line).wait_for_deliveries(&[4]);
     }
     panic!("the master deals only while its daemon runs");
 }
