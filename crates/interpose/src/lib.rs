@@ -10,6 +10,7 @@
 //! | `gate` | has the kernel trap all other system calls |
 //! | `route` | decides which of them concern us, without taking a lock |
 //! | `safeguards` | is the one way in which any process of a rank changes a file |
+//! | `order` | records what threads decide among themselves |
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
 //! | `code`, `library_ids` | make the rank and its script run the kept copies of programs and libraries |
@@ -46,6 +47,7 @@ mod library_ids;
 mod loan;
 mod moving;
 mod network;
+mod order;
 mod outage;
 mod patch;
 mod random_device;
@@ -67,6 +69,7 @@ pub use files::handlers::has_news as has_handler_news;
 pub use files::turns::{Step, Wait};
 pub use fork::set_fork_handler;
 pub use gate::collectors::SideStack;
+pub use order::notes as thread_notes;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::{divert_counters, wrap_imports};
 pub use regrow_sys::limits::lift_limits;
@@ -76,7 +79,6 @@ pub use script::{
 };
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
-pub use threads::notes as thread_notes;
 pub use threads::{Entrance, Patience, Sleep, note_recorded_thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};

@@ -1,11 +1,6 @@
 //! Which thread's clock readings are recorded, and how each thread gets its turn with the receipts.
 
 pub mod lookups;
-pub mod names;
-pub mod notes;
-pub mod order;
-pub mod sharing;
-pub mod values;
 
 use crate::Session;
 use regrow_sys::limits::lift_limits;

@@ -34,6 +34,13 @@ pub fn sleep(time: Duration) {
     let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
 }
 
+/// The vDSO would make the same system call, from where the kernel traps it.
+pub fn processor_time(clock: libc::clockid_t) -> Duration {
+    let mut time = rustix::time::Timespec::default();
+    crate::raw(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize, 0, 0]);
+    time.try_into().unwrap_or_default()
+}
+
 /// What `ps` calls this thread.
 pub fn command_name() -> String {
     rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned()

@@ -270,7 +270,7 @@ impl Session<'_> {
         by_record
             .max(awaits_main.then(end_of_long_sleep))
             .unwrap_or_default()
-            .max(threads::order::held_up_at())
+            .max(crate::order::uses::held_up_at())
     }
 
     /// Starts `wait` anew if replay has moved.

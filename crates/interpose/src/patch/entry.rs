@@ -231,7 +231,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
         call.number = count;
         return ANSWERED;
     }
-    crate::threads::names::note_start(*call);
+    crate::order::names::note_start(*call);
     let stack = &raw const *call as usize + ABOVE_CALL;
     let make = |call: Syscall| match route::route(call, stack) {
         Routed::Answered(result) => result,
@@ -256,7 +256,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
             MOVES_STACK
         }
         Routed::Unwatched if call.number == libc::SYS_getrandom && role::is_rank() => {
-            call.number = crate::threads::values::draw(*call);
+            call.number = crate::order::draws::draw(*call);
             ANSWERED
         }
         Routed::Unwatched => 0,

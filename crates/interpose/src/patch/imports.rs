@@ -1,11 +1,11 @@
-//! Wraps the functions [in which threads race](crate::threads::sharing), in the tables through which the program and its
+//! Wraps the functions [in which threads race](crate::order::sharing), in the tables through which the program and its
 //! libraries call them.
 //!
 //! To define those names here would reach every process around the rank too, and take the calls of a plugin that has brought
 //! its own copy of a runtime.
 
 use super::library::{dynamic_entries, find_object};
-use crate::threads::sharing::{Role, Sequel, role_of};
+use crate::order::sharing::{IS_UNORDERED, Role, Sequel, role_of};
 use libc::{Elf64_Phdr, Elf64_Sym, PT_GNU_RELRO, RTLD_DEFAULT, RTLD_NEXT};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::arch::naked_asm;
@@ -46,6 +46,7 @@ struct Import {
 
 /// For a process that may become the rank. It must have one thread.
 pub fn wrap_imports() {
+    IS_UNORDERED.get_or_init(|| crate::files::is_unrecorded);
     let (mut imports, mut wrapped) = (Vec::new(), Vec::<(Role, usize)>::new());
     let own = super::extent_around(wrap_imports as *const () as usize);
     find_object::<()>(|_, base, segments| {

@@ -66,11 +66,6 @@ pub fn unshown_job_time() -> Duration {
     timeline::now(Source::Job)
 }
 
-/// The kernel's count of processor time.
-pub fn of_process() -> Duration {
-    Duration::from_nanos(readings::measure(Source::Process, 0)[0])
-}
-
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
     pub fn job_time(&mut self) -> Duration {

@@ -8,8 +8,8 @@ use super::{Used, deadlines, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome};
-use regrow_sys::{Syscall, raw};
-use rustix::time::Timespec;
+use regrow_sys::Syscall;
+use regrow_sys::process::processor_time;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -297,17 +297,12 @@ fn nanoseconds(time: Duration) -> u64 {
 pub fn measure(source: Source, now: u64) -> [u64; 2] {
     match source {
         Source::Job | Source::Calendar => [now, 0],
-        Source::Process => [processor_time(libc::CLOCK_PROCESS_CPUTIME_ID), 0],
-        Source::Thread => [unrecorded::earlier_times()[0] + processor_time(libc::CLOCK_THREAD_CPUTIME_ID), 0],
+        Source::Process => [nanoseconds(processor_time(libc::CLOCK_PROCESS_CPUTIME_ID)), 0],
+        Source::Thread => {
+            [unrecorded::earlier_times()[0] + nanoseconds(processor_time(libc::CLOCK_THREAD_CPUTIME_ID)), 0]
+        }
         Source::Usage => usage().times(),
     }
-}
-
-/// The vDSO would make the same system call, from where the [gate](crate::gate) traps it.
-fn processor_time(clock: libc::clockid_t) -> u64 {
-    let mut time = Timespec::default();
-    raw(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize, 0, 0]);
-    nanoseconds(time.try_into().unwrap_or_default())
 }
 
 /// The kernel's `struct rusage`.

@@ -5,7 +5,8 @@
 //!
 //! A note that is missing only leaves a thread to itself, as if there were none. The digests then judge its replay.
 
-use super::{order, values};
+use super::{draws, uses};
+use crate::threads::is_inside;
 use regrow_protocol::receipt::Receipt;
 use regrow_sys::process::sleep;
 use regrow_sys::role;
@@ -27,8 +28,8 @@ static BUSY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Note {
-    Order(order::Note),
-    Values(Vec<values::Note>),
+    Order(uses::Note),
+    Values(Vec<draws::Note>),
 }
 
 /// Bounds what notes cost a program that would make millions. Each checkpoint renews it.
@@ -52,7 +53,7 @@ impl Budget {
 
 /// Runs `action`, unless this is no rank, or a signal handler that has interrupted Regrow.
 pub(super) fn apart<T>(action: impl FnOnce() -> T) -> Option<T> {
-    let key = *BUSY.get().filter(|_| role::is_open() && !super::is_inside())?;
+    let key = *BUSY.get().filter(|_| role::is_open() && !is_inside())?;
     // SAFETY: the key exists, and its value is never followed.
     let set = |value| unsafe { libc::pthread_setspecific(key, value) };
     set(std::ptr::dangling());
@@ -118,15 +119,15 @@ pub fn has_news() -> bool {
 /// The contents of the receipts that are due.
 pub fn take_news() -> Vec<Vec<u8>> {
     HAS_NEWS.store(false, SeqCst);
-    let notes = order::take_notes().into_iter().chain(values::take_notes());
+    let notes = uses::take_notes().into_iter().chain(draws::take_notes());
     notes.map(|note| postcard::to_stdvec(&note).expect("a Vec has room")).collect()
 }
 
 /// Call before a capture. No thread decides anything from when this returns until [`release`].
 pub fn hold() {
     IS_HELD.store(true, SeqCst);
-    order::renew();
-    values::renew();
+    uses::renew();
+    draws::renew();
 }
 
 /// Says whether replay is waiting for other ranks. No thread is late meanwhile.
@@ -147,8 +148,8 @@ pub fn inherit(receipts: &[u8]) {
     for (receipt, _) in Receipt::all(receipts) {
         let Receipt::Threads(bytes) = receipt else { continue };
         match postcard::from_bytes(&bytes) {
-            Ok(Note::Order(note)) => order::inherit(note),
-            Ok(Note::Values(notes)) => values::inherit(notes),
+            Ok(Note::Order(note)) => uses::inherit(note),
+            Ok(Note::Values(notes)) => draws::inherit(notes),
             Err(_) => {}
         }
     }

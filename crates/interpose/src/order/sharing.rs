@@ -1,7 +1,13 @@
 //! The functions of the C library, of gfortran's and of OpenMP's runtimes in which threads race, and what each means for
-//! [their order](super::order).
+//! [their order](super::uses).
 
-use super::order::{self, Shared};
+use super::regions::is_in_region;
+use super::uses::{self, Shared};
+use crate::threads::is_recorded_thread;
+use std::sync::OnceLock;
+
+/// Says whether a descriptor leads to the console, which takes lines in any order.
+pub static IS_UNORDERED: OnceLock<fn(i32) -> bool> = OnceLock::new();
 
 /// What a function uses.
 #[derive(Clone, Copy)]
@@ -106,9 +112,7 @@ impl Object {
                 // LLVM's runtime holds up a thread that is several loops ahead of another.
                 None => matches!(self, Object::Fixed(Shared::Work)),
             };
-            self.find(arguments)
-                .filter(|&it| order::is_kept(it))
-                .inspect(|&it| order::begin(it, may_be_stuck))
+            self.find(arguments).filter(|&it| uses::is_kept(it)).inspect(|&it| uses::begin(it, may_be_stuck))
         }
     }
 
@@ -119,8 +123,7 @@ impl Object {
         const DESCRIPTOR_AT: usize = 28;
         // SAFETY: the function itself would read this.
         let word = |address: usize, at| (address != 0).then(|| unsafe { *(address as *const i32).add(at) });
-        // The console takes lines in any order.
-        let is_file = |&fd: &i32| fd >= 0 && !crate::files::is_unrecorded(fd);
+        let is_file = |&fd: &i32| fd >= 0 && IS_UNORDERED.get().is_some_and(|is_unordered| !is_unordered(fd));
         match self {
             // SAFETY: only the one thread that exists ever changes it.
             _ if unsafe { __libc_single_threaded != 0 } => None,
@@ -150,7 +153,7 @@ impl Role {
         match self {
             Role::Uses(object) => return begin_use(object).map(Sequel::EndOfUse),
             Role::Locks(object) => _ = begin_use(object),
-            Role::Unlocks(object) => order::end(find(object)?),
+            Role::Unlocks(object) => uses::end(find(object)?),
             Role::Opens(object) => return Some(Sequel::Opened(object, arguments[0])),
         }
         None
@@ -160,11 +163,11 @@ impl Role {
 impl Sequel {
     pub fn after_call(self, result: usize) {
         match self {
-            Sequel::EndOfUse(shared) => order::end(shared),
+            Sequel::EndOfUse(shared) => uses::end(shared),
             Sequel::Opened(object, argument) => {
                 // SAFETY: the argument outlasts the call, and the result is null or a stream.
                 if let Some(shared) = unsafe { object.find(&[argument, result, 0, 0, 0, 0]) } {
-                    order::note_opened(shared, !super::is_recorded_thread() || crate::time::is_in_region());
+                    uses::note_opened(shared, !is_recorded_thread() || is_in_region());
                 }
             }
         }

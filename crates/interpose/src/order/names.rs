@@ -1,6 +1,6 @@
 //! Names for threads that are the same in replay. Their ids are not, and a race with `malloc` may decide their addresses.
 
-use super::{is_inside, is_recorded_thread};
+use crate::threads::{is_inside, is_recorded_thread};
 use regrow_sys::process::thread;
 use regrow_sys::{Syscall, role};
 use std::cell::Cell;

@@ -6,6 +6,7 @@
 use super::names::{self, Name};
 use super::notes::{self, Budget, MOST_IN_NOTE};
 use regrow_snapshot::running_time;
+use regrow_sys::process::processor_time;
 use rustix::thread::futex;
 use rustix::time::Timespec;
 use serde::{Deserialize, Serialize};
@@ -196,7 +197,7 @@ impl Wait {
     fn is_in_vain(&mut self, waited: Duration, pause: u64) -> bool {
         let late = waited.saturating_sub(Duration::from_millis(pause) * SLOWER);
         let mut is_idle = || {
-            let worked = crate::time::of_process();
+            let worked = processor_time(libc::CLOCK_PROCESS_CPUTIME_ID);
             worked.saturating_sub(*self.worked.get_or_insert(worked)) < late / 8
         };
         late > IN_VAIN.1 || late > IN_VAIN.0 / 2 && is_idle() && late > IN_VAIN.0

@@ -5,6 +5,7 @@
 
 use super::names::{self, Name};
 use super::notes::{self, Budget, MOST_IN_NOTE};
+use crate::threads::is_recorded_thread;
 use regrow_snapshot::running_time;
 use regrow_sys::{Returned, Syscall, buffer};
 use std::cell::Cell;
@@ -32,7 +33,7 @@ pub fn draw(call: Syscall) -> Returned {
     let result = call.execute();
     // SAFETY: the kernel has just filled these.
     let bytes = unsafe { buffer(call.args[0], result.max(0) as usize) };
-    if !super::is_recorded_thread() {
+    if !is_recorded_thread() {
         notes::apart(|| bytes.chunks_mut(size_of::<u64>()).for_each(repeat));
     }
     result

@@ -1,0 +1,19 @@
+//! What a rank's threads decide among themselves in memory, recorded so that replay decides the same.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `notes` | carries what follows to the rank's receipts, and back to a successor |
+//! | `names` | knows a thread again in replay |
+//! | `uses` | keeps the order in which threads use one thing |
+//! | `sharing` | says which functions of the libraries use what |
+//! | `regions` | knows of OpenMP's parallel regions |
+//! | `draws` | repeats second threads' random numbers |
+//!
+//! None of this needs a session, or knows of files, clocks or children. They call it.
+
+pub mod draws;
+pub mod names;
+pub mod notes;
+pub mod regions;
+pub mod sharing;
+pub mod uses;
