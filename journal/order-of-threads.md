@@ -8,7 +8,7 @@ and [timers in a dynamic loop were wrong](bugs/openmp-timers-read-zero-after-a-r
 
 ## The rule
 
-Threads make *notes* beside the rank's numbered calls (`interpose/src/threads/notes.rs`). The rank's next call turns them into receipts that belong to no call, and a successor reads them all at its start.
+Threads make *notes* beside the rank's numbered calls (`interpose/src/order/notes.rs`). The rank's next call turns them into receipts that belong to no call, and a successor reads them all at its start.
 
 - **Who came next** to a stream or unit that is a file, to a critical section, and to OpenMP's dynamic loops, sections and `single`. In replay a thread waits until it is next.
 - **A second thread's random numbers.**
@@ -65,8 +65,8 @@ The second is beyond the bound after 20 steps, and then pays only for the wrappe
 
 ## Still open
 
-- A single `reduction` of reals, which GCC compiles to a compare-and-swap with no call.
+- [Sums and OpenMP's timers](sums-and-timers.md) have been done since.
 - Tasks, `omp_set_lock`, mutexes and a program's own atomics.
 - Runtimes that are linked statically or loaded later, Intel Fortran's units, and anything under Python or Julia.
-- A second thread's clocks.
+- A plain second thread's clocks.
 - The main thread's readings in a region in which other threads write a file. It halts if they are printed, probably because turns do not count readings there.

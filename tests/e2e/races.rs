@@ -1,6 +1,8 @@
-//! Replay follows the order in which threads have printed, entered critical sections and taken work, and repeats their random numbers.
+//! Replay follows the order in which threads have printed, added reals, entered critical sections and taken work, and repeats their
+//! readings and random numbers.
 
-use regrow_tests::{Job, Outcome, Program};
+use regrow_tests::{Job, Outcome, Program, repository, staged_build, succeed};
+use std::process::Command;
 
 const FROM_THE_START: &str = "-n 2 --machines 5 --checkpoint-every 1h";
 
@@ -52,6 +54,36 @@ fn the_order_of_critical_sections_and_of_several_reductions_is_replayed() {
 }
 
 #[test]
+fn the_order_of_lone_reductions_and_of_atomic_sums_is_replayed() {
+    broken("races.c", "lone_sums");
+}
+
+#[test]
+fn sums_in_fortran_are_replayed_under_gcc_and_llvm() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mpifort = |words: &str| {
+        let mut mpifort = Command::new(staged_build().join("bin/mpifort"));
+        mpifort.env("REGROW_FC", "flang-new-19").env("XDG_CACHE_HOME", scratch.path());
+        succeed(mpifort.args(words.split(' ')).current_dir(&scratch))
+    };
+    std::fs::copy(repository().join("tests/programs/lone_sums.f90"), scratch.path().join("sums.f90"))
+        .unwrap();
+    mpifort("-O2 -fopenmp -c sums.f90");
+    mpifort("sums.o -l:libomp.so.5 -o sums");
+    let of_llvm = Program { path: scratch.path().join("sums"), args: String::new() };
+    for program in [Program::new("lone_sums.f90", ""), of_llvm] {
+        let mut job = Job::run(FROM_THE_START, &program);
+        job.wait_for_line("step 100 ").kill_rank(0).wait_for_recovery();
+        job.stop().with_whole_output();
+    }
+}
+
+#[test]
+fn the_readings_of_every_thread_of_a_loop_are_replayed() {
+    broken("races.c", "all_timers");
+}
+
+#[test]
 fn each_block_of_a_dynamic_loop_keeps_its_timing_in_replay_on_any_thread() {
     broken("races.c", "timers");
 }
@@ -78,10 +110,24 @@ fn a_loop_with_too_many_blocks_to_record_survives_a_failure() {
 }
 
 #[test]
-#[should_panic(expected = "has ended outside its loop")]
-fn known_issue_the_readings_of_every_thread_of_a_loop_are_replayed() {
-    let mut job = Job::run(FROM_THE_START, &Program::new("races.c", "all_timers"));
-    job.wait_for_line("step 10 ").kill_rank(0);
+fn an_atomic_in_a_long_loop_is_let_go_with_a_warning_and_other_sums_keep_their_order() {
+    let stderr = killed_once("hot_atomic").stop().stderr;
+    assert!(stderr.contains("their order is no longer recorded"), "{stderr}");
+}
+
+#[test]
+#[should_panic(expected = "replay diverged")]
+fn known_issue_a_sum_under_a_lock_is_replayed() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("unordered.c", "lock"));
+    job.wait_for_line("step 20 ").kill_rank(0);
+    job.stop_or_report();
+}
+
+#[test]
+#[should_panic(expected = "replay diverged")]
+fn known_issue_the_readings_of_a_plain_thread_are_replayed() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("unordered.c", "clock"));
+    job.wait_for_line("step 20 ").kill_rank(0);
     job.stop_or_report();
 }
 

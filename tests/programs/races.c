@@ -63,6 +63,42 @@ static void sums(void) {
     digest = mix(mix(digest, bits_of(first)), bits_of(second));
 }
 
+static double total;
+
+static double term(int block) { return dawdle(), (block % 2 ? -1e3 : 1e-3) * block / (step + 3); }
+
+__attribute__((noipa)) static void add_in_subroutine(void) {
+#pragma omp for reduction(+ : total)
+    for (int block = 0; block < BLOCKS; block++) total += term(block);
+}
+
+/* None of these calls the runtime to add. */
+static void lone_sums(void) {
+    float single = 0;
+    double counted = total = 0;
+#pragma omp parallel for reduction(+ : single)
+    for (int block = 0; block < BLOCKS; block++) single += term(block);
+#pragma omp parallel
+    {
+        add_in_subroutine();
+        double value = term(omp_get_thread_num());
+#pragma omp atomic
+        counted += value;
+    }
+    digest = mix(mix(mix(digest, bits_of(single)), bits_of(total)), bits_of(counted));
+}
+
+/* The count is the same in any order, and the other sums must keep theirs. */
+static void hot_atomic(void) {
+    double count = 0, rounds = step < 8 ? 100 : 300000;
+#pragma omp parallel
+    for (int round = 0; round < rounds; round++)
+#pragma omp atomic
+        count += 1;
+    REQUIRE(count == THREADS * rounds, "an update was lost");
+    lone_sums();
+}
+
 /* Blocks of unequal lengths must each be shown their own, on any thread. Those of the first `threads` are sent, and must lie
  * between the readings around the loop. */
 static void time_blocks(int threads) {
@@ -133,7 +169,7 @@ int main(int argc, char **argv) {
     for (; step % 5 || !is_told("stop"); step++) {
 #define CASE(race) if (!strcmp(argv[1], #race)) race();
         CASE(pthreads) CASE(random_numbers) CASE(loop) CASE(sums) CASE(timers) CASE(strangers) CASE(all_timers) CASE(millions)
-        CASE(cancelled) CASE(leavings)
+        CASE(cancelled) CASE(leavings) CASE(lone_sums) CASE(hot_atomic)
         digest = pass_round(digest);
         if (rank == 0) printf("step %ld %" PRIx64 "\n", step, digest), fflush(stdout);
     }

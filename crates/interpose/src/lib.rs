@@ -70,8 +70,9 @@ pub use files::turns::{Step, Wait};
 pub use fork::set_fork_handler;
 pub use gate::collectors::SideStack;
 pub use order::notes as thread_notes;
+pub use order::timers::is_for_this_thread as has_own_timers;
 pub use outage::{LONGEST_OUTAGE, is_outage};
-pub use patch::{divert_counters, wrap_imports};
+pub use patch::{divert_instructions, wrap_imports};
 pub use regrow_sys::limits::lift_limits;
 pub use regrow_sys::{halt_by, process::thread, role::is_rank};
 pub use script::{

@@ -5,8 +5,8 @@ const SUSPECTS: [(&[&str], bool, &str); 4] = [
     (
         &["libgomp", "libomp", "libiomp"],
         true,
-        "OpenMP's threads add up a reduction in the order in which they finish. Sum in a fixed order, or set \
-         OMP_NUM_THREADS=1, or with Intel's or LLVM's runtime KMP_DETERMINISTIC_REDUCTION=true",
+        "OpenMP's threads may have added reals in an order that is not recorded, as in tasks, under locks, or by \
+         `atomic` in a long loop. Use a reduction with a static schedule, or set OMP_NUM_THREADS=1",
     ),
     (&["libfftw3"], false, "FFTW chooses its plans by timing them. Plan with FFTW_ESTIMATE, or load wisdom"),
     (

@@ -232,6 +232,10 @@ impl Launcher {
         let (mut command, environment) = (Command::new(executable), job.environment_of(program));
         // MPICH's launcher sets this too. Without it, `MPI_Abort` loses what a Fortran program has printed to a file.
         command.current_dir(&program.cwd).env_clear().env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
+        // LLVM's and Intel's OpenMP then add up a reduction along a tree, and not in the order in which threads finish.
+        if !environment.contains_key("KMP_FORCE_REDUCTION") {
+            command.env("KMP_DETERMINISTIC_REDUCTION", "true");
+        }
         // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
         command.envs(&environment).env("PMI_PORT", ANOTHER_MPI);
         let bytes = |path: PathBuf| path.into_os_string().into_vec();

@@ -98,7 +98,7 @@ pub fn machine_name() -> String {
 /// Seconds on a recorded clock that never runs backwards. A signal handler that has interrupted Regrow gets no receipt.
 /// Nor does a thread that `may_be_watchdog` while another is in a call, since that call may never end.
 pub fn seconds(may_be_watchdog: bool) -> f64 {
-    if runtime::is_ranks_child() {
+    if runtime::is_ranks_child() || may_be_watchdog && regrow_interpose::has_own_timers() {
         return unrecorded_seconds();
     }
     let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };

@@ -7,7 +7,8 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI32};
 
-static IS_OPEN: AtomicBool = AtomicBool::new(false);
+/// For assembly. Others ask [`is_open`].
+pub static IS_OPEN: AtomicBool = AtomicBool::new(false);
 /// The rank's real pid, or zero while a capture may be about to change it.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 static HAS_HAD_CHILD: AtomicBool = AtomicBool::new(false);

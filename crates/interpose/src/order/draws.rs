@@ -1,7 +1,6 @@
 //! The random numbers of threads other than the main one.
 //!
-//! Each is a [note](super::notes), known by its thread and its count there. Any number will do for any draw. That is not so
-//! for readings of clocks, which are therefore not kept.
+//! Each is a [note](super::notes), known by its thread and its count there. Any number will do for any draw.
 
 use super::names::{self, Name};
 use super::notes::{self, Budget, MOST_IN_NOTE};

@@ -6,8 +6,9 @@
 //! | `names` | knows a thread again in replay |
 //! | `uses` | keeps the order in which threads use one thing |
 //! | `sharing` | says which functions of the libraries use what |
+//! | `sums` | orders sums of reals that are made by compare-and-swap |
 //! | `regions` | knows of OpenMP's parallel regions |
-//! | `draws` | repeats second threads' random numbers |
+//! | `draws`, `timers` | repeat second threads' random numbers and readings of clocks |
 //!
 //! None of this needs a session, or knows of files, clocks or children. They call it.
 
@@ -16,4 +17,6 @@ pub mod names;
 pub mod notes;
 pub mod regions;
 pub mod sharing;
+pub mod sums;
+pub mod timers;
 pub mod uses;

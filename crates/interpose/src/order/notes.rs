@@ -5,7 +5,8 @@
 //!
 //! A note that is missing only leaves a thread to itself, as if there were none. The digests then judge its replay.
 
-use super::{draws, uses};
+pub use super::sums::take_warning;
+use super::{draws, sums, timers, uses};
 use crate::threads::is_inside;
 use regrow_protocol::receipt::Receipt;
 use regrow_sys::process::sleep;
@@ -30,6 +31,8 @@ static BUSY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 pub(super) enum Note {
     Order(uses::Note),
     Values(Vec<draws::Note>),
+    LetGo(sums::Note),
+    Timers(timers::Note),
 }
 
 /// Bounds what notes cost a program that would make millions. Each checkpoint renews it.
@@ -48,6 +51,15 @@ impl Budget {
         self.spent += 1;
         let passed = now.saturating_sub(*self.since.get_or_insert(now)).as_millis() as u64;
         self.spent <= Self::AT_ONCE + Self::IN_A_MILLISECOND * passed
+    }
+
+    /// The same for one that no checkpoint renews. It never saves up more than a new one has.
+    pub fn spend_steadily(&mut self, now: Duration) -> bool {
+        let passed = self.since.map_or(0, |since| now.saturating_sub(since).as_millis() as u64);
+        if self.spent < Self::IN_A_MILLISECOND * passed {
+            *self = Budget::NEW;
+        }
+        self.spend(now)
     }
 }
 
@@ -120,6 +132,7 @@ pub fn has_news() -> bool {
 pub fn take_news() -> Vec<Vec<u8>> {
     HAS_NEWS.store(false, SeqCst);
     let notes = uses::take_notes().into_iter().chain(draws::take_notes());
+    let notes = notes.chain(sums::take_notes()).chain(timers::take_notes());
     notes.map(|note| postcard::to_stdvec(&note).expect("a Vec has room")).collect()
 }
 
@@ -150,6 +163,8 @@ pub fn inherit(receipts: &[u8]) {
         match postcard::from_bytes(&bytes) {
             Ok(Note::Order(note)) => uses::inherit(note),
             Ok(Note::Values(notes)) => draws::inherit(notes),
+            Ok(Note::LetGo(note)) => sums::inherit(note),
+            Ok(Note::Timers(note)) => timers::inherit(note),
             Err(_) => {}
         }
     }

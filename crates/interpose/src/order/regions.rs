@@ -3,6 +3,21 @@
 use std::arch::asm;
 use std::ffi::{c_int, c_void};
 
+/// Whether the runtime has started this thread. To ask does not start the runtime.
+pub fn is_team_member() -> bool {
+    // SAFETY: the loader has put the function's address there, or zero.
+    let number = unsafe {
+        let address: usize;
+        asm!(
+            ".weak omp_get_thread_num", "mov {}, [rip + omp_get_thread_num@GOTPCREL]",
+            out(reg) address,
+            options(pure, readonly, nostack, preserves_flags),
+        );
+        std::mem::transmute::<usize, Option<extern "C" fn() -> c_int>>(address)
+    };
+    number.is_some_and(|number| number() != 0)
+}
+
 pub fn is_in_region() -> bool {
     type InParallel = extern "C" fn() -> c_int;
     type CountThreads = extern "C" fn(*const c_void) -> c_int;

@@ -2,12 +2,16 @@
 //! [their order](super::uses).
 
 use super::regions::is_in_region;
+use super::timers;
 use super::uses::{self, Shared};
 use crate::threads::is_recorded_thread;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 /// Says whether a descriptor leads to the console, which takes lines in any order.
 pub static IS_UNORDERED: OnceLock<fn(i32) -> bool> = OnceLock::new();
+/// The code in whose regions threads have their [timers] recorded.
+pub static TIMED_CODE: OnceLock<Vec<Range<usize>>> = OnceLock::new();
 
 /// What a function uses.
 #[derive(Clone, Copy)]
@@ -28,6 +32,8 @@ pub enum Role {
     Unlocks(Object),
     /// Its result counts as its second argument.
     Opens(Object),
+    /// It runs a parallel region. This argument is the address of its code.
+    Forks(usize),
 }
 
 /// What has to follow a call.
@@ -36,6 +42,7 @@ pub enum Sequel {
     EndOfUse(Shared),
     /// With the first argument.
     Opened(Object, usize),
+    Joined,
 }
 
 const WORK: Object = Object::Fixed(Shared::Work);
@@ -72,16 +79,40 @@ pub fn role_of(function: &str) -> Option<Role> {
         "GOMP_atomic_start" => Locks(ATOMIC),
         "GOMP_atomic_end" => Unlocks(ATOMIC),
         "GOMP_single_start" | "GOMP_sections_start" | "GOMP_sections_next" => Uses(WORK),
+        _ if function.starts_with("GOMP_parallel")
+            && !function.ends_with("_start")
+            && !function.ends_with("_end") =>
+        {
+            Forks(0)
+        }
         _ if function.strip_prefix("GOMP_loop_").is_some_and(is_dynamic_loop) => Uses(WORK),
 
         "__kmpc_critical" | "__kmpc_critical_with_hint" => Locks(Section(2)),
         "__kmpc_end_critical" => Unlocks(Section(2)),
         "__kmpc_single" => Uses(WORK),
+        "__kmpc_fork_call" => Forks(2),
         _ if ["__kmpc_dispatch_init_", "__kmpc_dispatch_next_"].iter().any(|it| function.starts_with(it)) => {
             Uses(WORK)
         }
         _ => return None,
     })
+}
+
+/// Whether threads may take their work by this function, in an order that is not recorded.
+pub fn hides_choices(function: &str) -> bool {
+    [
+        "GOMP_task",
+        "__kmpc_omp_task",
+        "__kmpc_taskloop",
+        "omp_set_lock",
+        "omp_set_nest_lock",
+        "omp_test_",
+        "pthread_mutex_",
+        "pthread_spin_",
+        "__kmpc_atomic_fixed",
+    ]
+    .iter()
+    .any(|it| function.starts_with(it))
 }
 
 unsafe extern "C" {
@@ -155,6 +186,11 @@ impl Role {
             Role::Locks(object) => _ = begin_use(object),
             Role::Unlocks(object) => uses::end(find(object)?),
             Role::Opens(object) => return Some(Sequel::Opened(object, arguments[0])),
+            Role::Forks(code) => {
+                let is_timed = TIMED_CODE.get()?.iter().any(|it| it.contains(&arguments[code]));
+                return (is_timed && is_recorded_thread() && timers::begin_region())
+                    .then_some(Sequel::Joined);
+            }
         }
         None
     }
@@ -164,6 +200,7 @@ impl Sequel {
     pub fn after_call(self, result: usize) {
         match self {
             Sequel::EndOfUse(shared) => uses::end(shared),
+            Sequel::Joined => timers::end_region(),
             Sequel::Opened(object, argument) => {
                 // SAFETY: the argument outlasts the call, and the result is null or a stream.
                 if let Some(shared) = unsafe { object.find(&[argument, result, 0, 0, 0, 0]) } {

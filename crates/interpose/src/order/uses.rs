@@ -11,8 +11,8 @@ use rustix::thread::futex;
 use rustix::time::Timespec;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 /// Something else, such as a task, may have brought other threads here than the first time. So replay drops the order if the
@@ -29,6 +29,7 @@ const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 #[derive(Clone, Copy)]
 pub enum Shared {
     Work,
+    Sums,
     /// The address of the section's name, or a small number.
     Section(usize),
     Descriptor(i32),
@@ -39,6 +40,7 @@ impl Shared {
     fn key(self) -> u64 {
         match self {
             Shared::Work => 4,
+            Shared::Sums => 8,
             Shared::Section(name) => (name as u64) << 2 | 1,
             Shared::Descriptor(fd) => u64::from(fd as u32) << 2 | 2,
             Shared::Unit(unit) => u64::from(unit as u32) << 2 | 3,
@@ -206,13 +208,28 @@ impl Wait {
 
 impl Slot {
     fn take(&self, thread: Name, may_be_stuck: impl Fn() -> bool) {
+        let has_it = |state: &mut State| {
+            state.holder.as_mut().filter(|it| it.0 == thread).map(|it| it.1 += 1).is_some()
+        };
+        if let Some(mut state) = self.await_turn(thread, may_be_stuck, has_it)
+            && !state.begin_use(thread, running_time())
+        {
+            self.drop_order(&mut state);
+        }
+    }
+
+    /// `None` if the thread needs no turn.
+    fn await_turn(
+        &self,
+        thread: Name,
+        may_be_stuck: impl Fn() -> bool,
+        is_excused: impl Fn(&mut State) -> bool,
+    ) -> Option<MutexGuard<'_, State>> {
         let mut wait: Option<Wait> = None;
         loop {
             let mut state = notes::lock_to_decide(&self.state);
-            if self.is_dropped.load(SeqCst) {
-                return;
-            } else if let Some((_, depth)) = state.holder.as_mut().filter(|it| it.0 == thread) {
-                return *depth += 1;
+            if self.is_dropped.load(SeqCst) || is_excused(&mut state) {
+                return None;
             }
             let (now, changes) = (running_time(), self.changes.load(SeqCst));
             wait.take_if(|it| it.changes != changes || notes::awaits_peers());
@@ -221,13 +238,11 @@ impl Slot {
             let (next, is_free) =
                 (state.ahead.front().copied(), is_free || waited > LONGEST_HOLD && may_be_stuck());
             if is_free && next.is_none_or(|run| run.thread == thread) {
-                if !state.begin_use(thread, now) {
-                    self.drop_order(&mut state);
-                }
-                return;
+                return Some(state);
             } else if is_free && next.is_some_and(|run| wait.is_in_vain(waited, run.pause)) {
                 drop(state);
-                return give_up();
+                give_up();
+                return None;
             } else if is_free {
                 HELD_UP_AT.store(now.as_millis() as u64, SeqCst);
             }
@@ -257,6 +272,7 @@ impl Slot {
         state.uses += state.ahead.drain(..).map(|run| run.uses).sum::<u64>() + 1;
         state.unreported.clear();
         self.is_dropped.store(true, SeqCst);
+        super::timers::stop();
         self.free(state);
     }
 }
@@ -275,6 +291,27 @@ fn give_up() {
 /// `may_be_stuck` says whether a holder that takes long may have been cancelled, or be waiting for this thread.
 pub fn begin(shared: Shared, may_be_stuck: impl Fn() -> bool) {
     kept(shared).map(|slot| notes::apart(|| slot.take(names::own(), may_be_stuck)));
+}
+
+pub(super) struct Turn {
+    /// How many came before this one.
+    pub uses: u64,
+    pub is_replayed: bool,
+}
+
+/// Runs `action` in this thread's turn, unless it needs none. It must be brief, and is a use only if it says so. The caller
+/// bounds how many there are.
+pub(super) fn attempt(shared: Shared, is_excused: impl Fn(u64) -> bool, action: impl FnOnce(Turn) -> bool) {
+    let Some(slot) = kept(shared) else { return };
+    notes::apart(|| {
+        let thread = names::own();
+        if let Some(mut state) = slot.await_turn(thread, || false, |state| is_excused(state.uses))
+            && action(Turn { uses: state.uses, is_replayed: !state.ahead.is_empty() })
+        {
+            state.begin_use(thread, running_time());
+            slot.free(&mut state);
+        }
+    });
 }
 
 pub fn end(shared: Shared) {

@@ -1,6 +1,7 @@
 //! The way from a stub into Rust. To the library it must look like a `syscall` instruction, which
 //! changes no register but rax, rcx and r11.
 
+use super::sums;
 use crate::gate::small_stacks;
 use crate::route::{self, Routed, WATCHED};
 use regrow_sys::table::NUMBERS;
@@ -201,8 +202,9 @@ extern "C" fn divert(call: &mut Syscall) -> u8 {
     if let Some(outcome) = small_stacks::elsewhere(|| deal_with(call)) {
         return outcome;
     }
-    let goes_deep =
-        matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep) || call.place().is_some();
+    let goes_deep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep)
+        || call.place().is_some()
+        || sums::is_exchange(*call);
     let outcome = deal_with(call);
     let here = &raw const *call as usize - VECTOR_ROOM;
     if crate::threads::has_entered_from(here - SESSION_ROOM..here) || goes_deep {
@@ -227,8 +229,8 @@ fn deal_with(call: &mut Syscall) -> u8 {
         }
         return ANSWERED;
     }
-    if let Some(count) = crate::time::counter::answer(*call) {
-        call.number = count;
+    if let Some(result) = crate::time::counter::answer(*call).or_else(|| sums::answer(*call)) {
+        call.number = result;
         return ANSWERED;
     }
     crate::order::names::note_start(*call);

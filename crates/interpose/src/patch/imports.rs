@@ -4,8 +4,8 @@
 //! To define those names here would reach every process around the rank too, and take the calls of a plugin that has brought
 //! its own copy of a runtime.
 
-use super::library::{dynamic_entries, find_object};
-use crate::order::sharing::{IS_UNORDERED, Role, Sequel, role_of};
+use super::library::{Library, dynamic_entries, find_object};
+use crate::order::sharing::{IS_UNORDERED, Role, Sequel, TIMED_CODE, hides_choices, role_of};
 use libc::{Elf64_Phdr, Elf64_Sym, PT_GNU_RELRO, RTLD_DEFAULT, RTLD_NEXT};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::arch::naked_asm;
@@ -49,10 +49,18 @@ pub fn wrap_imports() {
     IS_UNORDERED.get_or_init(|| crate::files::is_unrecorded);
     let (mut imports, mut wrapped) = (Vec::new(), Vec::<(Role, usize)>::new());
     let own = super::extent_around(wrap_imports as *const () as usize);
+    let mut timed = Vec::new();
     find_object::<()>(|_, base, segments| {
-        imports.extend(find_imports(base, segments).filter(|_| !own.contains(&base))?);
+        let (mut found, has_hidden_choices) =
+            find_imports(base, segments).filter(|_| !own.contains(&base))?;
+        let may_be_timed = !has_hidden_choices && found.iter().any(|it| matches!(it.role, Role::Forks(_)));
+        let code = Library::of(base, segments).filter(|it| may_be_timed && !takes_tickets(it));
+        found.retain(|it| code.is_some() || !matches!(it.role, Role::Forks(_)));
+        timed.extend(code.map(|it| it.text));
+        imports.extend(found);
         None
     });
+    TIMED_CODE.get_or_init(|| timed);
     let mut entrance = |import: &Import| {
         // SAFETY: the name ends with a NUL.
         let [first, next] =
@@ -80,7 +88,13 @@ pub fn wrap_imports() {
     }
 }
 
-fn find_imports(base: usize, segments: &[Elf64_Phdr]) -> Option<Vec<Import>> {
+/// Whether it may have a `lock xadd`, by which threads can draw their work from a counter.
+fn takes_tickets(library: &Library) -> bool {
+    !library.find_all(&[&[0x0f, 0xc1]], super::sites::ends_with_lock, Library::code_around).is_empty()
+}
+
+/// With whether any other [`hides_choices`].
+fn find_imports(base: usize, segments: &[Elf64_Phdr]) -> Option<(Vec<Import>, bool)> {
     /// The tags of each table of relocations, and of its length.
     const TABLES: [(usize, usize); 2] = [(7, 8), (23, 2)];
     /// Such a word is only called through. The program may compare any other with the function's address.
@@ -102,11 +116,13 @@ fn find_imports(base: usize, segments: &[Elf64_Phdr]) -> Option<Vec<Import>> {
                 value(len)? / size_of::<[usize; 3]>(),
             ))
         });
+        let mut has_hidden_choices = false;
         let imports =
             tables.flatten().filter(|it| it[1] as u32 == JUMP_SLOT).filter_map(|&[offset, info, _]| {
                 let symbol = Some(&*(symbols as *const Elf64_Sym).add(info >> 32));
                 let symbol = symbol.filter(|it| it.st_shndx == 0 && it.st_info >> 4 != WEAK)?;
                 let (name, word) = (CStr::from_ptr((strings + symbol.st_name as usize) as _), base + offset);
+                has_hidden_choices |= name.to_str().is_ok_and(hides_choices);
                 Some(Import {
                     name,
                     role: role_of(name.to_str().ok()?)?,
@@ -114,7 +130,7 @@ fn find_imports(base: usize, segments: &[Elf64_Phdr]) -> Option<Vec<Import>> {
                     is_read_only: read_only.contains(&word),
                 })
             });
-        Some(imports.collect())
+        Some((imports.collect(), has_hidden_choices))
     }
 }
 

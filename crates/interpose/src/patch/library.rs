@@ -1,5 +1,7 @@
 //! Finds the C library's code in memory, and the functions in it.
 
+use libc::{PF_R, PF_W, PT_LOAD};
+use memchr::memmem;
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
 
@@ -57,8 +59,48 @@ impl Library {
             .filter(move |range| has_syscall(self.code(range.clone())))
     }
 
+    /// What is `around` each of these sequences, which may be there by chance, if `is_wanted` accepts the bytes before it.
+    pub fn find_all(
+        &self,
+        sequences: &[&[u8]],
+        is_wanted: impl Fn(&[u8]) -> bool,
+        around: fn(&Library, usize) -> Option<Range<usize>>,
+    ) -> Vec<Range<usize>> {
+        let text = self.code(self.text.clone());
+        let hits = sequences.iter().flat_map(|bytes| memmem::find_iter(text, bytes));
+        let hits = hits.filter(|&at| is_wanted(&text[..at]));
+        let mut functions = Vec::from_iter(hits.filter_map(|at| around(self, self.text.start + at)));
+        functions.sort_by_key(|it| it.start);
+        functions.dedup();
+        functions
+    }
+
+    /// Whether one of these words is among its symbols or constants.
+    pub fn mentions(&self, segments: &[libc::Elf64_Phdr], words: &[&[u8]]) -> bool {
+        segments.iter().filter(|it| it.p_type == PT_LOAD && it.p_flags & (PF_R | PF_W) == PF_R).any(|it| {
+            let start = (self.base + it.p_vaddr as usize) as *const u8;
+            // SAFETY: the segment is mapped and readable.
+            let bytes = unsafe { std::slice::from_raw_parts(start, it.p_filesz as usize) };
+            words.iter().any(|word| memmem::find(bytes, word).is_some())
+        })
+    }
+
     /// By its unwinding rules, which leave out any data that lie between functions.
     pub fn function_around(&self, address: usize) -> Option<Range<usize>> {
+        self.function_from(address).filter(|function| function.contains(&address))
+    }
+
+    /// Or else all that lies between two functions. flang gives the code of a parallel region no rules.
+    pub fn code_around(&self, address: usize) -> Option<Range<usize>> {
+        let before = self.function_from(address)?;
+        let (table, at) =
+            (self.function_table(), |offset| self.unwind_table.wrapping_add_signed(offset as isize));
+        let next = table.get(table.partition_point(|it| at(it[0]) <= address)).map(|it| at(it[0]));
+        if before.contains(&address) { Some(before) } else { Some(before.end..next?.min(self.text.end)) }
+    }
+
+    /// The last that begins no later than `address`.
+    fn function_from(&self, address: usize) -> Option<Range<usize>> {
         let (table, at) =
             (self.function_table(), |offset| self.unwind_table.wrapping_add_signed(offset as isize));
         let [start, rules] = table[..table.partition_point(|it| at(it[0]) <= address)].last()?.map(at);
@@ -67,7 +109,7 @@ impl Library {
         let function = start..start + len as u32 as usize;
         let is_usual = (rules + 8).wrapping_add_signed(first as isize) == start;
         let is_in_text = self.text.start <= start && function.end <= self.text.end;
-        (is_usual && is_in_text && function.contains(&address)).then_some(function)
+        (is_usual && is_in_text).then_some(function)
     }
 
     /// Each function's offset from the table, and that of its unwinding rules.

@@ -15,14 +15,17 @@ mod counters;
 mod entry;
 mod imports;
 mod library;
+mod moving;
+mod programs;
 mod randomness;
 mod sites;
+mod sums;
 mod symbols;
 
-pub use counters::{divert_counters, follow_loader};
 pub use entry::{entry, entry_keeping_flags};
 pub use imports::wrap_imports;
 pub use library::{extent_around, find_object, is_in_library, loader_state};
+pub use programs::{divert_instructions, follow_loader};
 
 use library::Library;
 use regrow_snapshot::vdso::FAR_JUMP;

@@ -1,6 +1,6 @@
-//! Finds a function's system calls or readings of the cycle counter, and beside each the room for a jump.
+//! Finds a function's system calls, readings of the cycle counter or sums by compare-and-swap, and beside each the room for a jump.
 
-use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, OpKind, Register};
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register};
 use std::ops::Range;
 
 pub const JUMP_LEN: usize = 5;
@@ -48,8 +48,8 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
     Ok(())
 }
 
-/// The instructions that make way for a jump, of which at least one reads the cycle counter.
-pub struct Counter {
+/// The instructions that make way for a jump, of which at least one is to be diverted.
+pub struct Room {
     pub displaced: Range<usize>,
     pub instructions: Vec<Moved>,
 }
@@ -58,11 +58,73 @@ pub struct Moved {
     pub bytes: Range<usize>,
     /// Where in those it has the distance to a variable.
     pub displacement: Option<usize>,
+    /// If it is a conditional jump: the number of its condition, and its target.
+    pub branch: Option<(u8, usize)>,
+}
+
+impl Moved {
+    fn of(it: &Instruction, code: &[u8]) -> Moved {
+        let mut decoder = Decoder::new(64, code, DecoderOptions::NONE);
+        let again = decoder.decode();
+        let displacement = decoder.get_constant_offsets(&again).displacement_offset();
+        Moved {
+            bytes: it.ip() as usize..it.next_ip() as usize,
+            displacement: it.is_ip_rel_memory_operand().then_some(displacement),
+            branch: it
+                .is_jcc_short_or_near()
+                .then(|| (it.condition_code() as u8 - 1, it.near_branch_target() as usize)),
+        }
+    }
+}
+
+/// Whether an opcode that follows these bytes may have the prefix `lock`.
+pub fn ends_with_lock(bytes: &[u8]) -> bool {
+    matches!(bytes, [.., 0xf0] | [.., 0xf0, 0x40..=0x4f])
+}
+
+/// Each `lock cmpxchg` that follows arithmetic on reals with no jump between, and has room.
+pub fn find_sums(code: &[u8], address: usize) -> Vec<(Instruction, Room)> {
+    let (function, mut sums) = (Function::decode(code, address), Vec::<(Instruction, Room)>::new());
+    let all = &function.all[..];
+    if all.iter().any(Instruction::is_invalid) {
+        return sums;
+    }
+    let code_of = |it: &Instruction| &code[it.ip() as usize - address..];
+    for (index, it) in all.iter().enumerate() {
+        let is_plain = matches!(code_of(it), [0xf0, 0x0f, 0xb1, ..] | [0xf0, 0x40..=0x4f, 0x0f, 0xb1, ..]);
+        let mut block =
+            all[..index].iter().rev().take(16).take_while(|it| it.flow_control() == FlowControl::Next);
+        if !is_plain || it.memory_base() == Register::RSP || !block.any(rounds) {
+            continue;
+        }
+        let free_from = sums.last().map_or(0, |last| last.1.displaced.end);
+        let room = function.runs_around(index, 2).find_map(|run| {
+            let can_move =
+                |it: &Instruction| is_straight(it) && !it.has_lock_prefix() || it.is_jcc_short_or_near();
+            let displaced = function.room_in(run.clone(), index, free_from, can_move)?;
+            Some(Room {
+                displaced,
+                instructions: all[run].iter().map(|it| Moved::of(it, code_of(it))).collect(),
+            })
+        });
+        sums.extend(room.map(|room| (*it, room)));
+    }
+    sums
+}
+
+/// A maximum or a minimum is the same in any order.
+fn rounds(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    let mnemonic = instruction.mnemonic();
+    let kinds = [Addpd..=Addsubps, Subpd..=Subss, Mulpd..=Mulss, Divpd..=Divss];
+    let of_avx =
+        [Vaddpd..=Vaddsubps, Vsubpd..=Vsubss, Vmulpd..=Vmulss, Vdivpd..=Vdivss, Vfmadd132pd..=Vfnmsubss];
+    kinds.iter().chain(&of_avx).any(|it| it.contains(&mnemonic))
 }
 
 /// `None` if there is no room for one. A function that may have data in it has none.
-pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Counter>> {
-    let (function, mut counters) = (Function::decode(code, address), Vec::<Counter>::new());
+pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Room>> {
+    let (function, mut counters) = (Function::decode(code, address), Vec::<Room>::new());
     let all = &function.all[..];
     if all.iter().any(Instruction::is_invalid) {
         return Some(counters);
@@ -75,13 +137,7 @@ pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Counter>> {
             all[index..].iter().take(40).take_while(|it| !matches!(it.code(), Code::Rdtsc | Code::Rdtscp));
         rest.any(|it| it.code() == Code::Shl_rm64_imm8 && it.immediate8() == 32)
     };
-    let moved = |it: &Instruction| {
-        let bytes = it.ip() as usize..it.next_ip() as usize;
-        let mut decoder = Decoder::new(64, &code[bytes.start - address..], DecoderOptions::NONE);
-        let again = decoder.decode();
-        let displacement = decoder.get_constant_offsets(&again).displacement_offset();
-        Moved { bytes, displacement: it.is_ip_rel_memory_operand().then_some(displacement) }
-    };
+    let moved = |it: &Instruction| Moved::of(it, &code[it.ip() as usize - address..]);
     for (index, it) in
         all.iter().enumerate().filter(|(_, it)| matches!(it.code(), Code::Rdtsc | Code::Rdtscp))
     {
@@ -92,7 +148,7 @@ pub fn find_counters(code: &[u8], address: usize) -> Option<Vec<Counter>> {
         counters.push(function.runs_around(index, most_before).find_map(|run| {
             let displaced = function.room_in(run.clone(), index, free_from, is_straight)?;
             (!has_table || joins_halves_from(run.end - 1)).then_some(())?;
-            Some(Counter { displaced, instructions: all[run].iter().map(moved).collect() })
+            Some(Room { displaced, instructions: all[run].iter().map(moved).collect() })
         })?);
     }
     Some(counters)
@@ -224,6 +280,18 @@ mod tests {
     fn the_counters_bytes_in_another_instruction_or_among_data_are_left_alone() {
         assert_eq!(counters(&[0xb8, 0x0f, 0x31, 0, 0, 0x48, 0xc1, 0xe2, 32, 0xc3]), Some(vec![]));
         assert_eq!(counters(&[0xc3, 0x06, 0x06, 0x0f, 0x31, 0x48, 0xc1, 0xe2, 32]), Some(vec![]));
+    }
+
+    #[test]
+    fn an_exchange_is_a_sum_only_after_arithmetic_on_reals() {
+        let sums = |before: &[u8]| {
+            let code = [before, &[0xf0, 0x0f, 0xb1, 0x13, 0x75, 0xf6, 0xc3]].concat();
+            Vec::from_iter(
+                find_sums(&code, 100).into_iter().map(|it| (it.1.displaced, it.1.instructions[1].branch)),
+            )
+        };
+        let (add, maximum) = ([0xf3, 0x0f, 0x58, 0xc8], [0xf3, 0x0f, 0x5f, 0xc8]);
+        assert_eq!([sums(&add), sums(&maximum)], [vec![(104..110, Some((5, 100)))], vec![]]);
     }
 
     #[test]

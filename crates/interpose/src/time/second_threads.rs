@@ -71,7 +71,8 @@ fn with<T>(source: Source, visit: impl FnOnce(&Seen) -> T) -> T {
 }
 
 pub fn read(source: Source) -> Duration {
-    with(source, |seen| seen.show((timeline::now_for_any_thread(source), running_time())))
+    let time = crate::order::timers::read(timeline::now_for_any_thread(source));
+    with(source, |seen| seen.show((time, running_time())))
 }
 
 /// How long a wait for another thread may last.

@@ -8,7 +8,7 @@ use crate::recorder::finish_recall;
 use regrow_interpose::{Step, Wait, thread_notes};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
-use regrow_shm::clock;
+use regrow_shm::{Record, clock};
 use std::time::Duration;
 
 /// How long a send in replay keeps a guest waiting. Its receiver may be waiting for that guest's file.
@@ -33,6 +33,9 @@ impl Runtime {
     #[inline]
     pub(super) fn report_threads(&mut self) {
         if thread_notes::has_news() && !self.engine.is_replaying_receipts() && regrow_interpose::is_rank() {
+            if let Some(warning) = thread_notes::take_warning() {
+                self.tell(Record::Warn(warning.into()));
+            }
             thread_notes::take_news().into_iter().for_each(|it| self.engine.note_threads(&mut self.link, it));
         }
     }
