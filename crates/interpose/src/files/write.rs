@@ -338,7 +338,8 @@ impl Session<'_> {
         }
         let ranges = written.unpublished.len();
         run.position += 1;
-        let may_be_lost = if run.is_in_doubt { !run.was_made_here() } else { file.found.at.host.is_none() };
+        // A file server's client may have dropped it even here, and told only the predecessor.
+        let may_be_lost = file.found.at.host.is_none() || run.is_in_doubt && !run.was_made_here();
         if may_be_lost {
             written.hold_back(run.position, start, &bytes[..len]);
         }
