@@ -9,7 +9,7 @@ use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::limits::imposed;
 use regrow_sys::process::{real_pid, sleep};
-use regrow_sys::{Returned, Syscall, failure, raw};
+use regrow_sys::{Kernel, Returned, Syscall, failure, raw};
 use std::arch::global_asm;
 use std::cell::Cell;
 use std::os::fd::BorrowedFd;
@@ -108,7 +108,7 @@ unsafe extern "C" fn turn_back(signal: c_int, info: *mut siginfo_t, context: *mu
 }
 
 /// A timer that signals the thread which made it.
-pub struct Alarm {
+struct Alarm {
     process: i32,
     /// Which of the process's alarms it is.
     serial: usize,
@@ -164,52 +164,64 @@ fn set_handler() {
     }
 }
 
-/// `None` if the call was not made, because the lease has ended. `is_slow` is set once the timer has made the kernel
-/// give the call up. It then gets no timer, since it might never finish within a lease.
-fn execute_before(
-    end: Duration,
-    call: Syscall,
-    alarm: &mut Option<Alarm>,
-    threshold: Option<&MappedWords>,
-    is_slow: &mut bool,
-) -> Option<Returned> {
-    if alarm.as_ref().is_none_or(|alarm| alarm.serial != OWN_ALARM.get()) {
-        *alarm = Alarm::new();
-    }
-    let actions = ACTIONS_SET.load(Relaxed);
-    if alarm.as_mut().is_some_and(|alarm| alarm.actions_seen.replace(actions) != Some(actions)) {
-        set_handler();
-    }
-    // The C library sets the mask as it likes, for example in `posix_spawn`.
-    let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
-    raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
+/// The real kernel.
+#[derive(Default)]
+pub struct Linux(Option<Alarm>);
 
-    alarm.iter().filter(|_| !*is_slow).for_each(|alarm| alarm.set(end));
-    let mut unused = 0;
-    let word = threshold.map_or(&raw mut unused, MappedWords::first);
-    // SAFETY: it makes the call, which the program asked for, and follows the calling convention. The word is writable.
-    let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64, word) };
-    let result = imposed(call.number, make);
-    alarm.iter().for_each(|alarm| alarm.set(Duration::ZERO));
+impl Kernel for Linux {
+    /// `is_slow` is set once the timer has made the kernel give the call up. It then gets no timer, since it might never
+    /// finish within a lease.
+    fn change_before(
+        &mut self,
+        end: Duration,
+        call: Syscall,
+        token: &mut u64,
+        is_slow: &mut bool,
+    ) -> Option<Returned> {
+        let alarm = &mut self.0;
+        if alarm.as_ref().is_none_or(|alarm| alarm.serial != OWN_ALARM.get()) {
+            *alarm = Alarm::new();
+        }
+        let actions = ACTIONS_SET.load(Relaxed);
+        if alarm.as_mut().is_some_and(|alarm| alarm.actions_seen.replace(actions) != Some(actions)) {
+            set_handler();
+        }
+        // The C library sets the mask as it likes, for example in `posix_spawn`.
+        let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
+        raw(
+            SYS_rt_sigprocmask,
+            [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8],
+        );
 
-    if blocked & own != 0 {
-        raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const own as usize, 0, 8]);
+        alarm.iter().filter(|_| !*is_slow).for_each(|alarm| alarm.set(end));
+        // SAFETY: it makes the call, which the program asked for, and follows the calling convention.
+        let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64, token) };
+        let result = imposed(call.number, make);
+        alarm.iter().for_each(|alarm| alarm.set(Duration::ZERO));
+
+        if blocked & own != 0 {
+            raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const own as usize, 0, 8]);
+        }
+        // A file system in user space may give up a call for any signal.
+        let is_given_up = !*is_slow && result == failure(EINTR) && clock() >= end;
+        *is_slow |= is_given_up;
+        (result != TOO_LATE && !is_given_up).then_some(result)
     }
-    // A file system in user space may give up a call for any signal.
-    let is_given_up = !*is_slow && result == failure(EINTR) && clock() >= end;
-    *is_slow |= is_given_up;
-    (result != TOO_LATE && !is_given_up).then_some(result)
+
+    fn before_capture(&mut self) {
+        self.0 = None;
+    }
 }
 
 impl Session<'_> {
     /// Live: makes a call that changes a file.
     pub(crate) fn execute_leased(&mut self, call: Syscall) -> Returned {
-        let (threshold, mut is_slow) = (self.outside.threshold.take(), false);
+        let (mut threshold, mut unused, mut is_slow) = (self.outside.threshold.take(), 0, false);
+        let token = threshold.as_mut().map_or(&mut unused, MappedWords::first);
         loop {
             self.recorder.await_lease();
             let Some(end) = self.recorder.lease_end() else { return call.execute() };
-            let alarm = &mut self.outside.alarm;
-            if let Some(result) = execute_before(end, call, alarm, threshold.as_ref(), &mut is_slow) {
+            if let Some(result) = self.outside.kernel.change_before(end, call, token, &mut is_slow) {
                 return result;
             }
         }
@@ -248,7 +260,7 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     while !is_indirect && crate::script::may_change(call) {
         await_for(board, call);
         crate::files::note_helpers_change(board, call);
-        let make = || execute_before(board.lease(), form, &mut None, None, &mut is_slow);
+        let make = || Linux::default().change_before(board.lease(), form, &mut 0, &mut is_slow);
         if let Some(result) = crate::files::in_turn(board, call, make) {
             if result >= 0 && clock() >= board.lease() {
                 crate::files::note_late_call(board, call);
@@ -268,8 +280,9 @@ mod tests {
     fn a_call_is_made_only_before_the_end() {
         let (reader, writer) = std::io::pipe().unwrap();
         let args = [writer.as_raw_fd() as usize, c"x".as_ptr() as usize, 1, 0, 0, 0];
-        let write =
-            |end| execute_before(end, Syscall { number: SYS_write, args }, &mut None, None, &mut false);
+        let write = |end| {
+            Linux::default().change_before(end, Syscall { number: SYS_write, args }, &mut 0, &mut false)
+        };
         assert_eq!([write(clock()), write(clock() + Duration::from_secs(3600))], [None, Some(1)]);
         assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(1));
     }
@@ -281,7 +294,7 @@ mod tests {
         let args = [reader.as_raw_fd() as usize, &raw mut byte as usize, 1, 0, 0, 0];
         let end = clock() + Duration::from_millis(100);
         assert_eq!(
-            execute_before(end, Syscall { number: SYS_read, args }, &mut None, None, &mut false),
+            Linux::default().change_before(end, Syscall { number: SYS_read, args }, &mut 0, &mut false),
             None
         );
     }
@@ -291,8 +304,9 @@ mod tests {
     fn a_call_that_outlasts_every_lease_is_finished() {
         let (time, mut is_slow) = ([0u64, 300_000_000], false);
         let call = Syscall { number: SYS_nanosleep, args: [&raw const time as usize, 0, 0, 0, 0, 0] };
-        let attempt =
-            |_| execute_before(clock() + Duration::from_millis(50), call, &mut None, None, &mut is_slow);
+        let attempt = |_| {
+            Linux::default().change_before(clock() + Duration::from_millis(50), call, &mut 0, &mut is_slow)
+        };
         assert_eq!((0..100).find_map(attempt), Some(0));
     }
 }

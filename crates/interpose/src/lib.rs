@@ -75,6 +75,7 @@ pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::{divert_instructions, wrap_imports};
 pub use regrow_sys::limits::lift_limits;
 pub use regrow_sys::{halt_by, process::thread, role::is_rank};
+pub use route::make;
 pub use script::{
     await_lease_of_script, before_change, die_with_parent, is_awaited, note_finalized, take_over_from_tee,
 };
@@ -85,7 +86,7 @@ pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
 
 use regrow_sys::paths::file_name;
-use regrow_sys::role;
+use regrow_sys::{Kernel, role};
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -135,7 +136,7 @@ pub struct Outside {
     companions: script::companions::Companions,
     background: background::Background,
     undo_recorder: Option<regrow_undo::UndoRecorder>,
-    alarm: Option<lease::Alarm>,
+    kernel: Box<dyn Kernel>,
     /// For the next call that is made under the lease.
     threshold: Option<files::mapped_words::MappedWords>,
     /// The files that the rank writes in place of `tee`.
@@ -156,6 +157,11 @@ pub struct Outside {
 impl Outside {
     /// The job's clock showed zero at `created`, since 1970. `place` is this rank, and the number of ranks.
     pub fn new(created: Option<Duration>, place: (u32, u32)) -> Outside {
+        Outside::on(Box::new(lease::Linux::default()), created, place)
+    }
+
+    /// The same for a simulator.
+    pub fn on(kernel: Box<dyn Kernel>, created: Option<Duration>, place: (u32, u32)) -> Outside {
         files::note_beginning_of_replay(created.unwrap_or_default());
         Outside {
             clocks: time::Clocks::new(created),
@@ -166,7 +172,7 @@ impl Outside {
             companions: Default::default(),
             background: Default::default(),
             undo_recorder: None,
-            alarm: None,
+            kernel,
             threshold: None,
             logs: Vec::new(),
             has_had_helpers: false,
@@ -263,6 +269,13 @@ impl Session<'_> {
         threads::open(entrance);
     }
 
+    /// The same for files alone, and for a caller that hands in each call by [`make`].
+    pub fn intercept_files(&mut self, entrance: Entrance) {
+        self.join_leg();
+        self.adopt_inherited_files();
+        threads::open(entrance);
+    }
+
     /// Call when the rank has been restarted or restored.
     pub fn require_recording(&mut self) {
         // A child of `fork` that calls `MPI_Init` has a copy of what was its parent's, and cannot go on with that.
@@ -293,7 +306,7 @@ impl Session<'_> {
         self.look_at_background();
         self.outside.reluctance = self.find_reluctance();
         identity::cpus::follow_daemon();
-        self.outside.alarm = None;
+        self.outside.kernel.before_capture();
         self.outside.clocks.note_capture();
         time::freeze();
         role::forget_process();

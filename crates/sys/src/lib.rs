@@ -10,6 +10,7 @@ mod buffers;
 mod call;
 pub mod changes;
 mod halt;
+mod kernel;
 pub mod limits;
 pub mod masks;
 pub mod mounts;
@@ -22,5 +23,6 @@ pub mod table;
 
 pub use call::{Returned, Syscall, at, borrow, buffer, failure, raw, returned};
 pub use halt::{end_incarnation, halt_by};
+pub use kernel::Kernel;
 pub use op::{Edited, End, Filled, Look, Made, Op, Place, Target, Transfer, opens_for_change};
 pub use role::Role;

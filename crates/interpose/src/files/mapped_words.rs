@@ -22,8 +22,9 @@ impl MappedWords {
         Some(MappedWords(page.ok()? as usize + offset))
     }
 
-    pub fn first(&self) -> *mut u64 {
-        self.0 as *mut u64
+    pub fn first(&mut self) -> &mut u64 {
+        // SAFETY: the word is in this mapping.
+        unsafe { &mut *(self.0 as *mut u64) }
     }
 
     /// One instruction stores both, so no kill comes between them.
