@@ -137,6 +137,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Handlers, threads and unsynced writes](unrecorded-file-calls.md) | a handler leaves a mark first, a waiting thread lends the runtime, and a write either extends its file or has its digest saved |
 | [Threads that use files beside MPI](threads-beside-mpi.md) | each file call by a second thread says how far the main thread had come, and in replay each waits for the other |
 | [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
+| [A simulator of files](file-simulator.md) | the real code runs on a model of the kernel, with a cache for each machine, and meets every fault at every step |
 | [Layers in `interpose`](interpose-layers.md) | one table decodes every system call, and one function guards every change to a file |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
@@ -237,6 +238,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 
 | Entry | What went wrong |
 |---|---|
+| [A kill after a failed sync lost writes](bugs/kill-after-a-failed-sync-loses-writes.md) | the successor trusted a cache that had dropped them |
 | [Several programs](bugs/several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |
 | [A checkpoint lost a thread's stores](bugs/checkpoint-loses-a-threads-stores-with-no-failure.md) | it exchanged a live mapping for one of an identical copy |
 | [A checkpoint swapped a mapped file for its copy](bugs/checkpoint-swaps-mapped-file-for-its-copy.md) | whatever had the old path and equal contents was taken for it |

@@ -127,7 +127,7 @@ class QuickPlan(Plan):
 
     def builds(self) -> Iterator[Task]:
         yield self.release()
-        slow = [f"--exclude=regrow-{name}" for name in ("sim", "model-check", "fuzz-targets")]
+        slow = [f"--exclude=regrow-{name}" for name in ("sim", "file-sim", "model-check", "fuzz-targets")]
         yield self.rust_build(TESTS, "--workspace", *slow, "--lib", "--bins", "--test=documents", "--test=e2e")
         yield from self.lints()
 

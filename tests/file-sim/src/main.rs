@@ -1,0 +1,89 @@
+//! A seeded simulator of ranks that change files. It runs the real code of `interpose` on a model of the kernel, which has a
+//! cache for each machine, and strikes with each kind of fault at each step.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+mod arena;
+mod baton;
+mod model;
+mod processes;
+mod program;
+mod rank;
+mod recorder;
+mod scenario;
+mod sweep;
+mod trap;
+mod world;
+
+use clap::{Parser, ValueEnum};
+use scenario::Scenario;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use sweep::Verdict;
+use world::Fault;
+
+#[derive(Parser)]
+struct Options {
+    /// The first seed.
+    seed: u64,
+    /// How many to sweep.
+    #[arg(default_value_t = 1)]
+    count: u64,
+    /// Trace one run with these faults, such as kill@120.
+    #[arg(long, value_parser = parse_fault, num_args = 0..)]
+    trace: Option<Vec<(usize, Fault)>>,
+    /// Sweep only with these faults.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Fault>,
+    /// Try only one in so many of the faults.
+    #[arg(long, default_value_t = 1)]
+    one_in: u32,
+    /// Stop at the first run that is broken.
+    #[arg(long)]
+    first: bool,
+    /// List the runs that halt or leave a doubt too.
+    #[arg(long)]
+    verbose: bool,
+}
+
+fn parse_fault(text: &str) -> Result<(usize, Fault), String> {
+    let (fault, step) = text.split_once('@').ok_or("it needs an @")?;
+    Ok((step.parse().map_err(|_| "the step is no number")?, Fault::from_str(fault, true)?))
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    processes::prepare();
+    if let Some(plan) = &options.trace {
+        println!("{}", sweep::run(&Scenario::new(options.seed), plan, true).0);
+        return ExitCode::SUCCESS;
+    }
+    let mut tally = BTreeMap::<String, [u32; 4]>::new();
+    for seed in options.seed..options.seed + options.count {
+        let scenario = Scenario::new(seed);
+        sweep::sweep(&scenario, options.one_in, &options.only, |plan, verdict| {
+            let column = match verdict {
+                Verdict::Right => 0,
+                Verdict::Doubt(_) => 1,
+                Verdict::Halt(_) => 2,
+                Verdict::Broken(_) => 3,
+            };
+            let row = match plan[..] {
+                [] => "None".into(),
+                [(_, fault)] => format!("{fault:?}"),
+                _ => "Two".into(),
+            };
+            tally.entry(row).or_default()[column] += 1;
+            if column == 3 || column > 0 && options.verbose {
+                let plan = String::from_iter(plan.iter().map(|(step, fault)| format!(" {fault:?}@{step}")));
+                println!("{seed} --trace{}: {verdict}", plan.to_lowercase());
+            }
+            if column == 3 && options.first {
+                std::process::exit(1);
+            }
+        });
+    }
+    println!("Fault     Right  Doubt   Halt Broken");
+    tally.iter().for_each(|(row, [a, b, c, d])| println!("{row:8}{a:7}{b:7}{c:7}{d:7}"));
+    if tally.values().any(|it| it[3] > 0) { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}

@@ -1,0 +1,38 @@
+//! The seeds that CI sweeps. A seed's remainder by four decides its file system. A failure prints how to trace its run.
+
+fn sweep(arguments: &str) {
+    let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_regrow-file-sim"));
+    let output = simulator.args(arguments.split(' ')).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{text}");
+}
+
+#[test]
+fn a_program_on_an_own_disk_bears_every_fault_at_every_step() {
+    sweep("0");
+}
+
+#[test]
+fn a_program_on_a_coherent_file_server_bears_every_fault_at_every_step() {
+    sweep("5");
+}
+
+#[test]
+fn a_program_on_nfs_bears_every_fault_at_every_step() {
+    sweep("2");
+}
+
+#[test]
+fn many_programs_bear_some_faults_each() {
+    sweep("100 48 --one-in 60");
+}
+
+#[test]
+fn a_seed_and_its_faults_decide_every_step() {
+    let trace = || {
+        let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_regrow-file-sim"));
+        String::from_utf8(simulator.args(["3", "--trace", "lose@500"]).output().unwrap().stdout).unwrap()
+    };
+    let first = trace();
+    assert!(first.contains("Lose STRIKES") && first == trace());
+}
