@@ -20,4 +20,4 @@ If another rank has written over those bytes with no message between, a killed r
 
 ## Test
 
-`a_program_on_a_coherent_file_server_bears_every_fault_at_every_step` in `tests/file-sim`, and this entry in `tests/file-sim/old-bugs`.
+`a_rank_that_is_killed_after_a_failed_sync_loses_no_write` in `tests/file-sim`.

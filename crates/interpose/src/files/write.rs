@@ -293,6 +293,7 @@ impl Session<'_> {
         {
             self.attach();
         }
+        let mut has_arrived = false;
         let result = match recalled {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
                 self.look_before_writing(fd, start..start + bytes.len() as u64);
@@ -301,8 +302,9 @@ impl Session<'_> {
                 let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);
                 let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
                 drop(turn);
-                // On NFS the receipt tells a successor that this write is no longer on its way.
-                if result == bytes.len() as i64 && !self.is_uncached(fd) {
+                // On NFS the receipt tells a successor that this write is no longer on its way, so it must not be sent again.
+                has_arrived = self.is_uncached(fd);
+                if result == bytes.len() as i64 && !has_arrived {
                     self.recorder.pass();
                 } else {
                     self.recorder.note(Some(question.encode(&result, &[])));
@@ -340,7 +342,7 @@ impl Session<'_> {
         run.position += 1;
         // A file server's client may have dropped it even here, and told only the predecessor.
         let may_be_lost = file.found.at.host.is_none() || run.is_in_doubt && !run.was_made_here();
-        if may_be_lost {
+        if may_be_lost && !has_arrived {
             written.hold_back(run.position, start, &bytes[..len]);
         }
         if at.is_none() {
