@@ -292,7 +292,7 @@ impl Session<'_> {
             self.outside.files.carried.withhold(edit.as_ref().map(|it| &it.file.path[..]).as_slice());
         let result = self.once(asked, in_doubt, &claims, |session| {
             is_replayed = false;
-            let is_on_server = edit.as_ref().is_some_and(|edit| edit.file.host.is_none());
+            let is_on_server = edit.as_ref().is_none_or(|edit| edit.file.host.is_none());
             let (result, ()) =
                 session.change_despite_outage(is_on_server, in_doubt, &claims, |session, in_doubt| {
                     let is_made =
