@@ -32,12 +32,8 @@ struct Options {
     /// Trace one run with these faults, such as kill@120.
     #[arg(long, value_parser = parse_fault, num_args = 0..)]
     trace: Option<Vec<(usize, Fault)>>,
-    /// Sweep only with these faults.
-    #[arg(long, value_delimiter = ',')]
-    only: Vec<Fault>,
-    /// Try only one in so many of the faults.
-    #[arg(long, default_value_t = 1)]
-    one_in: u32,
+    #[command(flatten)]
+    choice: sweep::Choice,
     /// Stop at the first run that is broken.
     #[arg(long)]
     first: bool,
@@ -61,7 +57,7 @@ fn main() -> ExitCode {
     let mut tally = BTreeMap::<String, [u32; 4]>::new();
     for seed in options.seed..options.seed + options.count {
         let scenario = Scenario::new(seed);
-        sweep::sweep(&scenario, options.one_in, &options.only, |plan, verdict| {
+        sweep::sweep(&scenario, &options.choice, |plan, verdict| {
             let column = match verdict {
                 Verdict::Right => 0,
                 Verdict::Doubt(_) => 1,

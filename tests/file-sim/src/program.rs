@@ -44,7 +44,7 @@ pub fn inputs(ranks: usize) -> [(&'static str, Vec<u8>); 3] {
 }
 
 /// The actions of each rank.
-pub fn generate(rng: &mut Rng, ranks: usize) -> Vec<Vec<Action>> {
+pub fn generate(rng: &mut Rng, ranks: usize, has_alike_lines: bool) -> Vec<Vec<Action>> {
     let opening = [
         (Unit::Data, c"data", O_RDWR),
         (Unit::State, c"state", O_RDWR),
@@ -60,7 +60,14 @@ pub fn generate(rng: &mut Rng, ranks: usize) -> Vec<Vec<Action>> {
             actions.extend(is_race.then(|| Action::Race(CString::new(format!("won-{round}")).unwrap())));
             for _ in 0..rng.usize(..4) {
                 match kinds[rng.usize(..3)] {
-                    0 | 1 => actions.push(Action::Write(Unit::Log, format!("{}\n", rng.usize(4..16)), None)),
+                    0 | 1 => {
+                        let mark = if has_alike_lines {
+                            String::new()
+                        } else {
+                            format!(" {rank}.{}", actions.len())
+                        };
+                        actions.push(Action::Write(Unit::Log, format!("{}{mark}\n", rng.usize(4..16)), None));
+                    }
                     2 | 3 => actions.push(transfer(rng, Unit::Data, (rank + round) % ranks * STRIPE)),
                     4 | 5 if rank == keeper => {
                         actions.extend([use_file(rng, Unit::State), use_file(rng, Unit::State)])

@@ -276,6 +276,10 @@ pub fn answer(call: Syscall) -> Returned {
 fn on_files(call: Syscall) -> Returned {
     let (index, fault) = step();
     let mut result = with_world(|world| {
+        let is_frozen = world.faults.get(&index) == Some(&Fault::Freeze);
+        if world.is_replaced(me()) && !is_frozen && world.model.changes_results(me(), call) {
+            world.breakdown = Some("a rank has changed a file after it was replaced".into());
+        }
         let storage = &mut world.model.storage;
         (storage.has_changed, storage.has_asked, storage.is_out) =
             (false, false, fault == Some(Fault::Refuse));

@@ -15,6 +15,8 @@ pub struct Scenario {
     /// For each rank and action.
     pub answers: Vec<Vec<String>>,
     pub results: Results,
+    /// Whether one line of the log may be, or end with, another.
+    pub has_alike_lines: bool,
 }
 
 /// The lines of the log may come in any order.
@@ -41,7 +43,8 @@ impl Scenario {
         let mut rng = fastrand::Rng::with_seed(seed);
         let system = [System::Own, System::Coherent, System::Nfs, System::Nfs][seed as usize % 4];
         let (ranks, machines) = (rng.usize(2..4), if system == System::Own { 1 } else { rng.usize(3..5) });
-        let programs = program::generate(&mut rng, ranks);
+        let has_alike_lines = seed % 8 < 4;
+        let programs = program::generate(&mut rng, ranks, has_alike_lines);
 
         let mut model = model_with_inputs(System::Own, 1, ranks);
         let (mut memories, mut answers) = (vec![Memory::default(); ranks], vec![Vec::new(); ranks]);
@@ -55,6 +58,14 @@ impl Scenario {
                     .extend(rounds.next().unwrap().iter().map(|it| memories[rank].perform(it, &mut make)));
             }
         }
-        Scenario { seed, system, machines, programs, answers, results: results_of(&mut model) }
+        Scenario {
+            seed,
+            system,
+            machines,
+            has_alike_lines,
+            programs,
+            answers,
+            results: results_of(&mut model),
+        }
     }
 }

@@ -83,43 +83,64 @@ fn faults_for(scenario: &Scenario, steps: &[Step]) -> impl Iterator<Item = (usiz
     })
 }
 
-/// Runs it with no fault, and then with one in `sparseness` of all the faults at all its steps. Some of those runs are made
-/// again, with a second fault.
-pub fn sweep(scenario: &Scenario, sparseness: u32, only: &[Fault], mut report: impl FnMut(&Plan, &Verdict)) {
+/// Which faults to try.
+#[derive(clap::Args)]
+pub struct Choice {
+    /// Only these kinds of first fault.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Fault>,
+    /// Only one in so many of them.
+    #[arg(long, default_value_t = 1)]
+    one_in: u32,
+    /// Follow each by this kind, at each of the next steps in turn. By default a third get a second fault at random.
+    #[arg(long)]
+    then: Option<Fault>,
+    /// How many steps that is tried at.
+    #[arg(long, default_value_t = 3)]
+    within: usize,
+}
+
+/// Runs it with no fault, and then with those of `choice`.
+pub fn sweep(scenario: &Scenario, choice: &Choice, mut report: impl FnMut(&Plan, &Verdict)) {
     let mut rng = fastrand::Rng::with_seed(scenario.seed);
+    // Returns the faults that could follow.
     let mut run = |plan: Plan| {
-        let (verdict, steps) = run(scenario, &plan, false);
-        let verdict = match verdict {
-            _ if is_excused(&verdict, &plan) => verdict,
-            _ => Verdict::Broken(format!("a needless {verdict}")),
-        };
-        report(&plan, &verdict);
-        let faults = faults_for(scenario, &steps).filter(|it| only.is_empty() || only.contains(&it.1));
-        Vec::from_iter(faults.filter(|it| verdict == Verdict::Right && plan.iter().all(|last| last.0 < it.0)))
-    };
-    for first in run(Vec::new()) {
-        if rng.u32(..sparseness) == 0 {
-            let mut later = run(vec![first]);
-            // Most of the code that matters runs early in a recovery.
-            later.truncate(rng.usize(1..200));
-            rng.choice(later)
-                .filter(|_| rng.u8(..3) == 0)
-                .into_iter()
-                .for_each(|second| _ = run(vec![first, second]));
+        let (mut verdict, steps) = run(scenario, &plan, false);
+        if !is_excused(scenario, &verdict, &plan) {
+            verdict = Verdict::Broken(format!("a needless {verdict}"));
         }
+        report(&plan, &verdict);
+        let is_later =
+            |it: &(usize, Fault)| verdict == Verdict::Right && plan.iter().all(|last| last.0 < it.0);
+        Vec::from_iter(faults_for(scenario, &steps).filter(is_later))
+    };
+    for first in
+        run(Vec::new()).into_iter().filter(|it| choice.only.is_empty() || choice.only.contains(&it.1))
+    {
+        if rng.u32(..choice.one_in) > 0 {
+            continue;
+        }
+        let mut later = run(vec![first]);
+        // Most of the code that matters runs early in a recovery.
+        let (soon, is_tried) = (rng.usize(1..200).min(later.len()), rng.u8(..3) == 0);
+        later = match choice.then {
+            Some(kind) => later.into_iter().filter(|it| it.1 == kind).take(choice.within).collect(),
+            None => rng.choice(&later[..soon]).filter(|_| is_tried).into_iter().copied().collect(),
+        };
+        later.into_iter().for_each(|second| _ = run(vec![first, second]));
     }
 }
 
-/// One rank or machine that dies must be survived, unless two of its ranks were in one race. Nobody can tell a paused
-/// machine from one whose call may yet land.
-fn is_excused(verdict: &Verdict, plan: &Plan) -> bool {
-    if let (Verdict::Halt(text), [(_, Fault::Lose)]) = (verdict, &plan[..]) {
-        let is_race = text.contains("appending to /work/run/log") || text.contains("creating /work/run/won");
-        return is_race && with_world(|world| world.incarnations.len() > world.ranks.len() + 1);
+/// One rank or machine that dies must be survived, unless nobody can tell whose a line is, or which of its ranks won a race.
+fn is_excused(scenario: &Scenario, verdict: &Verdict, plan: &Plan) -> bool {
+    match (verdict, &plan[..]) {
+        (Verdict::Halt(text), [_])
+            if text.contains("appending to /work/run/log") && scenario.has_alike_lines =>
+        {
+            true
+        }
+        (Verdict::Halt(text), [(_, Fault::Lose)]) => text.contains("creating /work/run/won"),
+        (Verdict::Halt(_) | Verdict::Doubt(_), [] | [(_, Fault::Kill | Fault::Lose)]) => false,
+        _ => true,
     }
-    !matches!(
-        (verdict, &plan[..]),
-        (Verdict::Halt(_) | Verdict::Doubt(_), [] | [(_, Fault::Kill | Fault::Lose)])
-            | (Verdict::Halt(_), [(_, Fault::Pause)])
-    )
 }

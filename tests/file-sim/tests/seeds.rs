@@ -28,6 +28,21 @@ fn many_programs_bear_some_faults_each() {
 }
 
 #[test]
+fn a_rank_that_is_killed_after_a_failed_sync_loses_no_write() {
+    sweep("5 --only refuse --then kill");
+}
+
+#[test]
+fn no_write_to_nfs_is_sent_again_unless_a_successor_would_watch_for_it() {
+    sweep("2198 --only mislead --then freeze");
+}
+
+#[test]
+fn a_truncation_of_a_missing_file_is_not_given_a_servers_error() {
+    sweep("2113 --only refuse");
+}
+
+#[test]
 fn a_seed_and_its_faults_decide_every_step() {
     let trace = || {
         let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_regrow-file-sim"));

@@ -8,6 +8,7 @@ use regrow_sys::{Op, Place, Returned, Syscall, failure};
 
 const CEPH_SUPER_MAGIC: i64 = 0x00c3_6400;
 
+const F_SETSIG: i32 = 10;
 /// The id of every second thread.
 const THREAD: i64 = 99;
 
@@ -165,7 +166,7 @@ impl Model {
                     return self.duplicate(pid, fd, self.lowest_free(pid, least));
                 }
                 (F_GETFD | F_SETFD, _) => _ = self.description(pid, fd)?,
-                (F_GET_SEALS, _) => return Err(EINVAL),
+                (F_GET_SEALS | F_SETLEASE | F_SETSIG, _) => return Err(EINVAL),
                 (F_GETFL, _) => return Ok(self.description(pid, fd)?.flags.into()),
                 (F_SETFL, flags) if flags & (O_APPEND | O_DIRECT) == O_APPEND | O_DIRECT => {
                     return Err(EINVAL);

@@ -151,6 +151,15 @@ impl Model {
         }
     }
 
+    /// Whether the call makes a change through a descriptor of something in the working directory.
+    pub fn changes_results(&mut self, pid: Pid, call: Syscall) -> bool {
+        let fd = call
+            .changed_descriptor()
+            .or(call.place().filter(|_| call.changes_by_path()).map(|it| it.directory));
+        let description = fd.filter(|&fd| fd >= 0).and_then(|fd| self.description(pid, fd).ok());
+        description.is_some_and(|it| it.path.starts_with(WORKING_DIRECTORY.as_bytes()))
+    }
+
     pub fn is_in_write(&self, pid: Pid) -> bool {
         self.unsent.contains_key(&pid)
     }
