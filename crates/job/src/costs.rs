@@ -25,6 +25,23 @@ pub struct Costs {
     pub most_logger_bytes: u64,
     #[serde(default)]
     pub tuning: Tuning,
+    /// `None` without `--network verbs`.
+    #[serde(default)]
+    pub verbs: Option<VerbsUse>,
+}
+
+/// How the lanes from one machine to others go now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerbsUse {
+    /// Such as `mlx5_0:1`.
+    pub port: Option<String>,
+    pub lanes: u32,
+    /// Those of them that have wide windows.
+    pub wide_lanes: u32,
+    /// Every lane begins there.
+    pub lanes_on_tcp: u32,
+    /// Why some will stay there for now.
+    pub trouble: Option<String>,
 }
 
 /// The bytes that one daemon has sent to other machines, by kind.

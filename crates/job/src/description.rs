@@ -85,6 +85,8 @@ pub struct Description {
     pub copies: Copies,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
+    #[serde(default)]
+    pub network: Network,
     /// Names or absolute paths of programs that leave no doubt, though they cannot be watched.
     #[serde(default)]
     pub trusted: Vec<String>,
@@ -116,6 +118,15 @@ pub struct Program {
     /// What it has beyond [`Description::environment`], or in place of that.
     pub variables: BTreeMap<String, String>,
     pub binding: Option<Binding>,
+}
+
+/// What lanes between machines go over. All else goes over TCP.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Network {
+    #[default]
+    Tcp,
+    /// With any adapter or port that the user has named.
+    Verbs { adapter: Option<String> },
 }
 
 /// A shell command that the console runs for each event.

@@ -321,7 +321,10 @@ impl JobDir {
 
     /// Credentials for this job under a new random identity.
     pub fn credentials(&self) -> Credentials {
-        Credentials { job: self.description.id, ..Credentials::fresh(self.key(), self.description.encrypt) }
+        let Description { id, encrypt, ref network, .. } = *self.description;
+        // Only its tag shows that a record in a window is whole.
+        let encrypts_lanes = encrypt || *network != crate::Network::Tcp;
+        Credentials { job: id, encrypts_lanes, ..Credentials::fresh(self.key(), encrypt) }
     }
 
     /// True only the first time that a daemon starts under `name`.

@@ -68,10 +68,11 @@ mod waits;
 
 pub use archive::{Archive, ArchiveName, Index, Label, RankState};
 pub use client::{RankReport, Reply, Request, Wait};
-pub use costs::{Costs, Pauses, Sent};
+pub use costs::{Costs, Pauses, Sent, VerbsUse};
 pub use delays::Delays;
 pub use description::{
-    Description, EventHook, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Program, is_machine_name,
+    Description, EventHook, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Network, Program,
+    is_machine_name,
 };
 pub use directory::{JobDir, Launcher};
 pub use error::Error;

@@ -53,6 +53,7 @@ fn description() -> Description {
         failure_timeout: Duration::from_secs(3),
         protection: true,
         metrics_port: None,
+        network: Default::default(),
         home: None,
         input: Default::default(),
         receipts: Default::default(),

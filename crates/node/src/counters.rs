@@ -18,6 +18,7 @@ pub fn costs(machine: &Machine, state: &DaemonState) -> Costs {
         logger_bytes,
         most_logger_bytes: state.most_logger_bytes.max(logger_bytes),
         tuning: state.tuning,
+        verbs: state.windows.report(&state.roster),
     }
 }
 

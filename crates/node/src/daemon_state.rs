@@ -86,6 +86,7 @@ pub struct DaemonState {
     /// Whether the protocol has closed an end of a lane that has yet to be retired.
     pub has_closed_lane: bool,
     pub answering: crate::lanes::answering::Answering,
+    pub windows: crate::lanes::windows::Windows,
 }
 
 /// The daemon's state with its two networks, which are lent out separately while their frames are handled.

@@ -100,6 +100,7 @@ mod watchdog;
 pub use binding::Topology;
 pub use code::{check_build, clear_store_after_daemon, keep_build, other_command, start as start_rank};
 pub use companions::keep;
+pub use lanes::windows::open_adapter;
 pub use life::run;
 pub use linkage::{Linkage, inspect};
 pub use process::restore;

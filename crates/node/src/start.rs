@@ -8,6 +8,7 @@ use crate::cores::Cores;
 use crate::daemon_state::DaemonState;
 use crate::event_loop::EventLoop;
 use crate::lanes::Lanes;
+use crate::lanes::windows::{Windows, open_adapter};
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
@@ -55,6 +56,8 @@ pub enum StartError {
     Datagrams(SocketAddr, io::Error),
     #[error(transparent)]
     Store(io::Error),
+    #[error("it cannot use --network verbs: {0}. Mend that, or leave the option out.")]
+    Verbs(regrow_verbs::Failure),
     #[error("the system refused: {0}")]
     System(#[from] io::Error),
 }
@@ -83,6 +86,16 @@ pub fn start(
     crate::heap::give_back_large_buffers();
     crate::heap::keep_within_address_space();
     crate::resident::lock_code(blocking);
+    let may_found = !options.has_served && (options.is_launched || !description.has_launcher);
+    let adapter = open_adapter(description, address.ip());
+    // A job that is under way must not stop for want of an adapter.
+    if let Some(Err(failure)) = &adapter
+        && may_found
+        && listed.is_some()
+        && description.resumed.is_none()
+    {
+        return Err(StartError::Verbs(failure.clone()));
+    }
     let mut launcher = Launcher::new(description.protection.then_some(&description.regrow_lib))?;
     launcher.code_server = Some(crate::code::serve(job, &store)?);
     let launcher = Arc::new(launcher);
@@ -134,7 +147,6 @@ pub fn start(
         lost: false,
     };
     let notify_of_view = notify.clone();
-    let may_found = !options.has_served && (options.is_launched || !description.has_launcher);
     let mut config = description.config(me, machine, job.claim(&name) && may_found);
     config.is_returning = options.has_served;
     config.contacts = job.addresses().split_off(description.hosts.len());
@@ -228,6 +240,7 @@ pub fn start(
             full_links: Vec::new(),
             has_closed_lane: false,
             answering: Default::default(),
+            windows: Windows::new(adapter),
             loopback: Default::default(),
         },
         poll,

@@ -75,6 +75,7 @@ impl Checkpointer {
         // Without checkpoints the senders' logs would fill, so in the end one is taken regardless.
         let options = Options {
             ignore_fds: &fd::UNCAPTURED,
+            ignore_memory: Some(regrow_verbs::annex::heap),
             placeholder_fds: &outside.placeholders(),
             copied_memory: &outside.recorded_mappings(),
             substitutes: &outside.substitutes(),

@@ -62,6 +62,8 @@ pub struct Setup {
     pub appnum: u32,
     pub first_placement: regrow_protocol::FirstPlacement,
     pub protected: bool,
+    /// Whether lanes may go over verbs.
+    pub has_verbs: bool,
     pub carrying: Settings,
     /// Whether this is the first incarnation since the job was resumed.
     pub is_resumed: bool,

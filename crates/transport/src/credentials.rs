@@ -48,6 +48,8 @@ pub struct Credentials {
     pub key: Key,
     /// Whether to encrypt and authenticate every frame. Both ends must agree.
     pub encrypt: bool,
+    /// Whether lanes are encrypted even if those are not.
+    pub encrypts_lanes: bool,
     pub me: MachineId,
     /// The address to dial from. `None` leaves it to the routing table.
     pub source: Option<IpAddr>,
@@ -59,7 +61,7 @@ impl Credentials {
     /// Credentials under a new random identity, as a client or a starting daemon needs.
     pub fn fresh(key: Key, encrypt: bool) -> Credentials {
         let me = MachineId(u64::from_le_bytes(random()).max(1));
-        Credentials { key, encrypt, me, source: None, job: 0 }
+        Credentials { key, encrypt, encrypts_lanes: false, me, source: None, job: 0 }
     }
 }
 

@@ -47,6 +47,7 @@ pub(crate) struct Dialler {
     noise: Box<HandshakeState>,
     channel: Channel,
     encrypt: bool,
+    encrypts_lanes: bool,
     expect: Option<MachineId>,
     mark: hmac::Tag,
 }
@@ -67,6 +68,7 @@ impl Dialler {
                 noise,
                 channel,
                 encrypt: credentials.encrypt,
+                encrypts_lanes: credentials.encrypts_lanes,
                 expect,
                 mark: mark(credentials, &greeting),
             },
@@ -94,7 +96,7 @@ impl Dialler {
         }
         let (ours, theirs) = self.noise.dangerously_get_raw_split();
         let proof = hmac::sign(&proof_key(&ours), self.noise.get_handshake_hash());
-        Ok(session(peer, self.channel, self.encrypt, [ours, theirs], proof.as_ref()))
+        Ok(session(peer, self.channel, [self.encrypt, self.encrypts_lanes], [ours, theirs], proof.as_ref()))
     }
 }
 
@@ -128,7 +130,13 @@ impl Answerer {
         let answerer = Channel::ALL.get(usize::from(request[0])).filter(|_| welcome).map(|&channel| {
             let (theirs, ours) = noise.dangerously_get_raw_split();
             Answerer {
-                session: session(id(&request[2..]), channel, credentials.encrypt, [ours, theirs], &[]),
+                session: session(
+                    id(&request[2..]),
+                    channel,
+                    [credentials.encrypt, credentials.encrypts_lanes],
+                    [ours, theirs],
+                    &[],
+                ),
                 key: proof_key(&theirs),
                 transcript: noise.get_handshake_hash().to_vec(),
             }
@@ -208,13 +216,13 @@ fn proof_key(secret: &[u8; 32]) -> hmac::Key {
 fn session(
     peer: MachineId,
     channel: Channel,
-    encrypt: bool,
+    [encrypt, encrypts_lanes]: [bool; 2],
     secrets: [[u8; 32]; 2],
     preface: &[u8],
 ) -> Session {
     // A command calls whichever daemon is at an address. A stranger who has that address could pass the handshake on to a
     // live daemon, and then keep the connection. All other callers name the daemon, which no other will stand in for.
-    let encrypt = encrypt || channel == Channel::Client;
+    let encrypt = encrypt || channel == Channel::Client || encrypts_lanes && channel == Channel::Lane;
     let [ours, theirs] = secrets.map(|secret| Protection::new(encrypt, &secret));
     let limit = channel.max_frame();
     let lane_secrets =

@@ -4,6 +4,7 @@ pub mod binding;
 pub mod bundles;
 pub mod dialects;
 pub mod help;
+mod network;
 pub mod programs;
 pub mod text_file;
 mod values;
@@ -265,6 +266,8 @@ pub struct ResumeOptions {
     /// How long all must be calm before ranks leave crowded or slow machines, or `never` [default: as before]
     #[arg(long, value_name = "TIME", value_parser = values::time_or_never)]
     pub rebalance_after: Option<values::TimeOrNever>,
+    #[command(flatten)]
+    pub network: network::NetworkOptions,
     /// The number of ranks, which cannot change
     #[arg(short = 'n', long, value_name = "N", hide = true)]
     pub ranks: Option<u32>,
@@ -377,6 +380,8 @@ pub struct JobOptions {
     /// Trust the network. Whoever is on its path can read the job's data, and run code as you
     #[arg(long, conflicts_with = "encrypt")]
     pub no_encrypt: bool,
+    #[command(flatten)]
+    pub network: network::NetworkOptions,
     // Off by default, since the port is read without the job's key.
     /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]

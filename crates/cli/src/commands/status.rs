@@ -289,6 +289,7 @@ impl Status<'_> {
                 .chain(archive)
                 .chain(archiving)
                 .chain(chosen)
+                .chain(crate::words::verbs::lines(&self.machines).into_iter().map(|line| format!("\n{line}")))
                 .chain(stops)
                 .chain(slow),
         );

@@ -139,6 +139,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         receipts: options.receipts.unwrap_or_default(),
         copies: options.copies.unwrap_or_default(),
         encrypt: !options.no_encrypt,
+        network: options.network.or(&Default::default())?,
         trusted: trusted(&options.trusted)?,
         resumed: None,
         metrics_port: options.metrics_port,

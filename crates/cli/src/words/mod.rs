@@ -9,6 +9,7 @@ pub mod story;
 pub mod timeline;
 pub mod tuning;
 pub mod units;
+pub mod verbs;
 pub mod wait_graph;
 pub mod way_on;
 

@@ -68,6 +68,7 @@ extern "C" fn on_trap(signal: c_int, info: &mut siginfo_t, context: &mut ucontex
             return let_go("started a thread or a process without the C library", context);
         }
         SYS_sigaltstack => return let_go("set a signal stack without the C library", context),
+        _ if regrow_verbs::annex::has_code_at(next) => land_plainly,
         _ if is_systems(next) || has_pass(next) || has_bad_path(call) => land_plainly,
         _ => land,
     };

@@ -2,10 +2,11 @@
 
 use super::handshake::{hang_up, reply};
 use super::watch::{self, ReadWatch};
+use super::windows::Windows;
 use super::{Processes, announce};
 use regrow_protocol::IncarnationId;
 use regrow_protocol::carry::Entry;
-use regrow_shm::lane::{CopiedAsks, Grant, KeptAsks, LaneMemory, Role};
+use regrow_shm::lane::{CopiedAsks, Grant, KeptAsks, Role};
 use regrow_transport::Connection;
 use std::collections::VecDeque;
 use std::io;
@@ -48,10 +49,12 @@ impl Answering {
         by: Vec<IncarnationId>,
         mut socket: Connection,
         processes: &mut Processes,
+        windows: &mut Windows,
     ) -> io::Result<()> {
-        let (memory, file) = LaneMemory::create(1)?;
+        let (memory, file) = windows.create_memory(1)?;
         let kept = KeptAsks::new(memory);
         reply(&mut socket, &from)?;
+        windows.expect(&file, &socket)?;
         for process in processes.values_mut().filter(|it| by.contains(&it.incarnation_id)) {
             let grant = Grant {
                 role: Role::Logger,

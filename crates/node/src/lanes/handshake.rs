@@ -17,6 +17,8 @@ pub enum Request {
     Payloads(IncarnationId, Vec<IncarnationId>, Option<u16>),
     /// A logger lane for this rank. The reply repeats that.
     Receipts(IncarnationId),
+    /// A window for a lane that exists. This connection then ends.
+    Window(super::windows::Wanted),
 }
 
 /// Those of a lane of payloads. The daemon keeps only the connection.

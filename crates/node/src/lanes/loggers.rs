@@ -86,7 +86,8 @@ impl Lanes {
             .iter()
             .filter(|lane| lane.socket.is_some() && (lane.from == id || lane.to.contains(&id)));
         let for_receipts = io.state.answering.duty(id) + self.loggers.of(id).map_or(0, Asking::descriptors);
-        MOST_SOCKETS.saturating_sub(for_payloads.count() + for_receipts)
+        MOST_SOCKETS
+            .saturating_sub(for_payloads.count() + for_receipts + io.state.windows.descriptors_in_rank())
     }
 
     pub(super) fn tick_logger_lanes(&mut self, machine: &Machine, now: Time, io: &mut DaemonIo) {
@@ -191,7 +192,13 @@ impl Lanes {
         let by =
             Vec::from_iter(by.iter().map(|&(_, id)| id).take(lightly_used.clamp(ANSWERERS, 2 * ANSWERERS)));
         if !by.is_empty() && self.spare_sockets(io) > 0 && machine.may_answer(from) {
-            let _ = io.state.answering.open(from, by, socket, &mut io.state.rank_processes);
+            let _ = io.state.answering.open(
+                from,
+                by,
+                socket,
+                &mut io.state.rank_processes,
+                &mut io.state.windows,
+            );
         }
     }
 }
@@ -207,14 +214,18 @@ impl Asking {
         now: Time,
         io: &mut DaemonIo,
     ) -> io::Result<Asking> {
-        let ((memory, file), alarm) = (LaneMemory::create(1)?, create_alarm()?);
+        let ((memory, file), alarm) = (io.state.windows.create_memory(1)?, create_alarm()?);
         let token = crate::tokens::of_rank(from.rank);
         io.state.registry.register(&mut SourceFd(&alarm.as_raw_fd()), token, Interest::READABLE)?;
         let files = [file.as_fd(), alarm.as_fd()].into_iter().chain(sockets.iter().map(|(_, it)| it.as_fd()));
-        let process = io.rank_process(from.rank).ok_or(io::ErrorKind::NotFound)?;
         let secrets = sockets.iter().filter_map(|(_, it)| it.lane_secrets()).collect();
         let grant = Grant { role: Role::Asker, doorbells: Vec::new(), secrets };
-        process.link.grant(&grant, &Vec::from_iter(files))?;
+        let windows = sockets.iter().enumerate().map(|(index, (there, socket))| (index, *there, socket));
+        let granted = io.state.windows.offer(&file, windows).and_then(|()| {
+            let process = io.rank_process(from.rank).ok_or(io::ErrorKind::NotFound)?;
+            process.link.grant(&grant, &Vec::from_iter(files))
+        });
+        granted.inspect_err(|_| memory.retire())?;
         tracing::debug!("opens the logger lanes of {from:?}");
         Ok(Asking { from, sockets, alarm, memory, used: now })
     }

@@ -9,6 +9,7 @@ pub mod ends;
 mod handshake;
 mod loggers;
 mod watch;
+pub mod windows;
 
 use crate::blocking::Pending;
 use crate::daemon_state::{DaemonIo, DaemonState};
@@ -19,6 +20,7 @@ use loggers::LoggerLanes;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{self, Machine, OutletState};
 use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_shm::lane::window::WIDE;
 use regrow_shm::lane::{
     Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role,
 };
@@ -117,8 +119,10 @@ impl Lanes {
                     io,
                 ),
                 Request::Receipts(from) => self.answer_for(from, connection, machine, io),
+                Request::Window(wanted) => io.state.windows.open(wanted, connection, &io.state.workers),
             }
         }
+        io.state.windows.advance();
         self.review_logger_lanes(machine, io);
         self.finish_dialling_loggers(machine, now, io);
         let mut answered = Vec::new();
@@ -139,6 +143,7 @@ impl Lanes {
     pub fn tick(&mut self, machine: &mut Machine, now: Time, io: &mut DaemonIo) {
         self.most_sockets = spare_descriptors(io.state).saturating_sub(2 * MOST_HANDSHAKES);
         self.look_over(now, io);
+        io.state.windows.tick(now, &io.state.roster, &self.credentials, &io.state.workers);
         self.retire(|lane| lane.memory.is_broken(), machine, now, io);
         self.tick_logger_lanes(machine, now, io);
         let is_new_period = now >= self.period_began + PERIOD;
@@ -171,8 +176,8 @@ impl Lanes {
 
     fn spare_sockets(&self, io: &DaemonIo) -> usize {
         let for_payloads = self.open.iter().filter(|lane| lane.socket.is_some()).count();
-        self.most_sockets
-            .saturating_sub(for_payloads + self.loggers.descriptors() + io.state.answering.descriptors())
+        let for_receipts = self.loggers.descriptors() + io.state.answering.descriptors();
+        self.most_sockets.saturating_sub(for_payloads + for_receipts + io.state.windows.descriptors())
     }
 
     /// Whether this rank, which is here, has no room for one more lane.
@@ -180,7 +185,7 @@ impl Lanes {
         let sockets = self.open.iter().filter(|it| it.socket.is_some() && it.to.contains(&to));
         let ends = io.state.rank_processes.get(&to.rank).map(|process| &process.lanes);
         ends.is_some_and(|ends| ends.unfit_for > 0 || ends.inlets.len() >= MOST_INLETS)
-            || with_socket && sockets.count() >= MOST_SOCKETS_IN
+            || with_socket && sockets.count() + io.state.windows.descriptors_in_rank() >= MOST_SOCKETS_IN
     }
 
     /// Whether a new lane to these ranks here could reach none that the present one does not. That one then stays.
@@ -278,7 +283,12 @@ impl Lanes {
         self.retire(|lane| (lane.from.rank, lane.machine) == (from.rank, there), machine, now, io);
         let (has_receivers, has_sender) = (there == io.state.me, socket.is_none() || there != io.state.me);
         let to = Vec::from_iter(to.iter().copied().take(MOST_STREAMS));
-        let Ok((memory, file)) = LaneMemory::create(to.len()) else { return };
+        let created = if socket.is_some() {
+            io.state.windows.create_memory(to.len())
+        } else {
+            LaneMemory::create(to.len())
+        };
+        let Ok((memory, file)) = created else { return };
         let mut lane = Lane {
             from,
             to,
@@ -289,7 +299,13 @@ impl Lanes {
             used: (0, now),
             reading: ReadWatch::default(),
         };
-        let mut granted = Ok(());
+        let mut granted = match &lane.socket {
+            Some(socket) if has_sender => {
+                io.state.windows.offer(&file, [0, WIDE].map(|it| (it, there, socket)))
+            }
+            Some(socket) => io.state.windows.expect(&file, socket),
+            None => Ok(()),
+        };
         if has_receivers {
             lane.to.retain(|&to| !self.lacks_room(to, !has_sender, io));
         }
@@ -297,7 +313,7 @@ impl Lanes {
             self.make_room_in(id, machine, io);
         }
         if has_receivers {
-            granted = lane.open_inlets(&file, machine, now, io);
+            granted = granted.and_then(|()| lane.open_inlets(&file, machine, now, io));
         }
         if has_sender {
             self.grant_marks(from.rank, io);

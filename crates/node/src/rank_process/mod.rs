@@ -192,6 +192,7 @@ impl RankProcess {
             appnum: job.appnum(incarnation_id.rank) as u32,
             first_placement: job.first_placement.clone(),
             protected: job.protection,
+            has_verbs: job.network != regrow_job::Network::Tcp,
             carrying: spawn_config.carrying,
             is_resumed: job.resumed.is_some() && incarnation_id.incarnation == 1,
             machine: home::machine_of(job, incarnation_id.rank).to_owned(),

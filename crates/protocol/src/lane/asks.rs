@@ -80,6 +80,12 @@ impl<N> Asks<N> {
         is_due
     }
 
+    /// Whether this logger has yet to answer the latest ask.
+    #[inline]
+    pub fn awaits(&self, logger: usize) -> bool {
+        self.answered[logger] < self.asked
+    }
+
     /// If all have answered the oldest ask, clears its appends, and returns its note.
     pub fn settle(&mut self, gate: &mut Gate, carrier: &mut Carrier) -> Option<N> {
         let oldest = self.asked + 1 - self.open.len() as u64;

@@ -6,6 +6,8 @@
 //!
 //! A stream begins in a narrow ring, which takes little memory and cache. If long messages overrun that, it moves to a wide one for good.
 //!
+//! A lane that may get [windows](super::window) has room for one more stream, which they take.
+//!
 //! A record in a ring is a [frame](super::frame). Every rank on the lane can write all of this memory but the outlets,
 //! so nothing in it is believed without its checksum.
 
@@ -13,6 +15,7 @@ use super::ends::{Inlet, Outlet};
 use super::frame::{HEADER, LONGEST_PIECE};
 use super::loggers::MOST_ASKED;
 use super::records::LONGEST_RECORD;
+use super::window::{self, WINDOWS, Window};
 use crate::doorbell::Doorbell;
 use crate::ring::{Positions, Ring, footprint};
 use crate::sync::{AtomicU32, AtomicU64};
@@ -83,6 +86,9 @@ struct Header {
     datagrams: Line<[AtomicU64; 2]>,
     socket_positions: Line<[[AtomicU64; 2]; MOST_ASKED]>,
     streams: [Stream; MOST_STREAMS],
+    /// Counts the replies in its windows.
+    replies: Line<AtomicU64>,
+    windows: [Window; WINDOWS],
 }
 
 pub struct LaneMemory {
@@ -137,8 +143,13 @@ impl LaneMemory {
         let is_free = |&address: &usize| others.clone().all(|other| other.start.addr() != address);
         LaneMemory::map(
             file,
-            (ASIDE..).step_by(size_for(MOST_STREAMS)).find(is_free).expect("there are few lanes"),
+            (ASIDE..).step_by(size_for(MOST_STREAMS + 1)).find(is_free).expect("there are few lanes"),
         )
+    }
+
+    /// In a daemon, for a mapping that has to outlive the lane.
+    pub fn map_again(file: BorrowedFd) -> io::Result<LaneMemory> {
+        LaneMemory::map(file, 0)
     }
 
     fn map(file: BorrowedFd, address: usize) -> io::Result<LaneMemory> {
@@ -178,6 +189,21 @@ impl LaneMemory {
     #[inline]
     pub(super) fn arrived(&self) -> &AtomicU64 {
         &self.header().datagrams.0[1]
+    }
+
+    #[inline]
+    pub fn window(&self, index: usize) -> &Window {
+        &self.header().windows[index]
+    }
+
+    #[inline]
+    pub fn window_bytes(&self, index: usize) -> *mut [u8] {
+        let (room, place) = (self.size - UNFINISHED - RING - WIDE_RING, window::place(index));
+        std::ptr::slice_from_raw_parts_mut(self.start.wrapping_add(room + place.start), place.len())
+    }
+
+    pub(super) fn replies(&self) -> &AtomicU64 {
+        &self.header().replies.0
     }
 
     /// For a receiver. An outlet has no checksum, and a daemon that believed a wild one would let replay wait for bytes

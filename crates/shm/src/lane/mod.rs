@@ -7,10 +7,13 @@
 //!                                   <-------------------- credit --------------------------------------'
 //! ```
 //!
+//! With `--network verbs`, a lane between machines soon moves from its socket to a [window].
+//!
 //! The daemons make a lane, authenticate its socket, and hand it to the ranks in a [`Grant`]. A lane never changes.
 //! When anything about it is wrong, or another receiver is wanted, they retire it and make another with new memory.
 //! So no lock is ever taken from a process that holds it, and one that wakes up late can damage only a dead lane.
 
+mod adapter;
 mod batching;
 mod ends;
 mod frame;
@@ -23,8 +26,11 @@ mod memory;
 mod receiving;
 mod records;
 mod sending;
+pub mod window;
 mod wire;
 
+pub use adapter::ADAPTER_DESCRIPTORS;
+pub(crate) use adapter::OwnAdapter;
 #[cfg(all(test, loom))]
 pub(crate) use ends::Inlet;
 pub use ends::{FURTHEST, Outlet};

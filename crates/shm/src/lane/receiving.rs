@@ -57,6 +57,9 @@ pub struct IncomingLanes {
     /// Sockets of other kinds, which are polled after those.
     others: Vec<PollFd<'static>>,
     is_poll_refused: bool,
+    /// The lanes that may have windows, each with whether its sockets are polled, and whether any had something at the last look.
+    with_windows: Vec<(usize, bool)>,
+    has_read_window: bool,
 }
 
 impl IncomingLanes {
@@ -71,6 +74,8 @@ impl IncomingLanes {
             polled_lanes: Vec::new(),
             others: Vec::new(),
             is_poll_refused: false,
+            with_windows: Vec::new(),
+            has_read_window: false,
         }
     }
 
@@ -100,7 +105,7 @@ impl IncomingLanes {
     ) {
         // SAFETY: the memory is kept beside the rings. This rank reads its own, and writes only in `try_reading`.
         let (ring, rings) = unsafe { (memory.ring(index, false).reader(), Rings::new(&memory, doorbells)) };
-        let inflow = socket.map(|socket| Inflow::new(socket, rings, index));
+        let inflow = socket.map(|socket| Inflow::new(socket, rings, index, &memory));
         if inflow.is_some() {
             self.buffer.resize(LONGEST_READ, 0);
         }
@@ -165,10 +170,17 @@ impl IncomingLanes {
     fn list_sockets(&mut self) {
         let open = self.lanes.iter().enumerate().flat_map(|(index, lane)| {
             let polled = |it: &Socket| PollFd::from_borrowed_fd(fd::inherited(it.number()), PollFlags::IN);
-            lane.inflow.iter().flat_map(Inflow::polled).map(move |socket| (polled(socket), index))
+            lane.inflow
+                .iter()
+                .flat_map(|it| it.polled(&lane.memory))
+                .map(move |socket| (polled(socket), index))
         });
         (self.polled, self.polled_lanes) = open.unzip();
         self.polled.extend_from_slice(&self.others);
+        let has_windows =
+            |&index: &usize| self.lanes[index].inflow.as_ref().is_some_and(Inflow::may_have_windows);
+        let with_windows = (0..self.lanes.len()).filter(has_windows);
+        self.with_windows = with_windows.map(|index| (index, self.polled_lanes.contains(&index))).collect();
     }
 
     /// Has these polled too, in place of any before, so that a look stays one system call.
@@ -178,17 +190,18 @@ impl IncomingLanes {
         self.list_sockets();
     }
 
-    /// Which of those may have had something at the last [`read_sockets`](Self::read_sockets).
+    /// For each of those, whether it may have had something at the last [`read_sockets`](Self::read_sockets).
     #[inline]
-    pub fn others_ready(&self) -> impl Iterator<Item = usize> {
-        let others = self.polled[self.polled_lanes.len()..].iter().enumerate();
-        others.filter(|(_, it)| self.is_poll_refused || !it.revents().is_empty()).map(|(index, _)| index)
+    pub fn others_ready(&self) -> impl Iterator<Item = bool> {
+        self.polled[self.polled_lanes.len()..]
+            .iter()
+            .map(|it| self.is_poll_refused || !it.revents().is_empty())
     }
 
     /// Whether any socket had something then, if only for another rank.
     #[inline]
     pub fn found_socket_ready(&self) -> bool {
-        self.polled.iter().any(|it| !it.revents().is_empty())
+        self.has_read_window || self.polled.iter().any(|it| !it.revents().is_empty())
     }
 
     #[inline]
@@ -240,9 +253,42 @@ impl IncomingLanes {
         self.lanes.iter_mut().any(Lane::has_mail)
     }
 
-    /// Moves what the sockets have into the rings.
+    /// If so, nothing wakes the rank for some of its mail.
+    #[inline]
+    pub fn may_have_windows(&self) -> bool {
+        !self.with_windows.is_empty()
+    }
+
+    #[inline]
+    pub fn has_mail_in_window(&self) -> bool {
+        self.with_windows.iter().any(|&(index, _)| self.lanes[index].has_mail_in_window())
+    }
+
+    fn read_windows(&mut self) {
+        let mut has_changed = false;
+        self.has_read_window = false;
+        for &(index, is_polled) in &self.with_windows {
+            let lane = &mut self.lanes[index];
+            if lane.has_mail_in_window() {
+                has_changed |= lane.read_sockets([false; 2], &mut self.buffer).is_err();
+                self.has_read_window = true;
+            } else if !self.has_read_window && lane.owes_credit() {
+                lane.tell_credit();
+            }
+            has_changed |=
+                is_polled && lane.inflow.as_ref().is_some_and(|it| it.has_left_sockets(&lane.memory));
+        }
+        if has_changed {
+            self.list_sockets();
+        }
+    }
+
+    /// Moves what the sockets and the windows have into the rings.
     #[inline]
     pub fn read_sockets(&mut self) {
+        if self.may_have_windows() {
+            self.read_windows();
+        }
         // Unlike a read, a poll does not take the socket's lock, which an arriving packet needs.
         if self.polled.is_empty() {
             return;
@@ -291,6 +337,11 @@ impl Lane {
     fn has_mail(&mut self) -> bool {
         self.ring.prefetch(0);
         !self.is_blocked && (!self.untaken.is_empty() || self.ring.refresh())
+    }
+
+    #[inline]
+    fn has_mail_in_window(&self) -> bool {
+        self.inflow.as_ref().is_some_and(|it| it.has_mail_in_window(&self.memory))
     }
 
     /// Starts to fetch its mail, and says whether there is any.

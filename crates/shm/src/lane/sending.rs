@@ -7,9 +7,11 @@ use super::frame::{CARRIED, Frame, LONGEST_PIECE, count_carried};
 use super::grant::Socket;
 use super::loan::{CHARGED, Loan, OpenLoan, OpenLoans, SHORTEST_LOAN};
 use super::memory::{FIRST_CREDIT, LaneMemory, RING, WIDE_RING, cost};
+use super::window::Writer;
 use super::wire::datagrams::PATIENCE;
 use super::wire::ring::Rings;
 use super::wire::tcp::Connection;
+use super::wire::verbs::Verbs;
 use super::wire::{Broken, Wire};
 use crate::Address;
 use crate::carrying::Carrying;
@@ -17,6 +19,7 @@ use crate::layout::Mapping;
 use regrow_protocol::Rank;
 use regrow_protocol::carry::Due;
 use regrow_protocol::lane::{Backlog, Clearance, Piece};
+use regrow_verbs::{Adapter, Failure};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
@@ -130,6 +133,7 @@ impl OutgoingLanes {
         memory: LaneMemory,
         to: &[Option<(Rank, u64)>],
         socket: Option<Socket>,
+        adapter: Option<Result<Adapter, Failure>>,
         doorbells: Vec<Address>,
     ) {
         let mut streams = Vec::new();
@@ -138,12 +142,14 @@ impl OutgoingLanes {
             memory.outlet(index).keep_from(origin + self.appended[rank as usize]);
             streams.push(Stream { index, origin, ..Stream::default() });
         }
-        let batching = socket.is_some().then(|| Box::new(Batching::new()));
-        let wire: Box<dyn AnyWire> = match socket {
-            Some(socket) => Box::new(Connection::new(socket)),
+        let window = adapter.and_then(|adapter| Writer::ask(&adapter, &memory, 0).zip(adapter.ok()));
+        let wire: Box<dyn AnyWire> = match (socket.map(Connection::new), window) {
+            (Some(connection), Some((window, adapter))) => Box::new(Verbs::new(connection, adapter, window)),
+            (Some(connection), None) => Box::new(connection),
             // SAFETY: the memory is kept beside the rings, and this rank is their sender.
-            None => Box::new(unsafe { Rings::new(&memory, doorbells) }),
+            (None, _) => Box::new(unsafe { Rings::new(&memory, doorbells) }),
         };
+        let batching = wire.is_dear().then(|| Box::new(Batching::new()));
         self.lanes.push(Lane { streams, wire, batching, batched: 0, posted: 0, is_busy: false, memory });
     }
 
@@ -179,7 +185,7 @@ impl OutgoingLanes {
 
     fn tend_all(&mut self, now: Duration) {
         for lane in &mut self.lanes {
-            if lane.wire.tend(now) && !matches!(lane.wire.flush(), Ok(true)) {
+            if !lane.wire.tend(now, &lane.memory).inspect_err(|Broken| lane.give_up()).unwrap_or(true) {
                 (lane.is_busy, self.is_stirred) = (true, true);
             }
         }
@@ -502,6 +508,7 @@ impl Lane {
                 self.give_up();
                 true
             });
+        self.batching.take_if(|_| !self.wire.is_dear());
         self.is_busy = !is_flushed || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());
     }
 }
@@ -527,7 +534,7 @@ impl<W: Wire> AnyWire for W {
         cargo: &mut Cargo,
     ) -> Result<bool, Broken> {
         let (wire, log, cleared) = (self, cargo.log, cargo.cleared);
-        'posting: while wire.flush()? {
+        'posting: while wire.flush(memory)? {
             let (shipped, mut is_any_due) = (std::mem::take(posted), false);
             for stream in streams.iter().filter(|stream| shipped >> stream.index & 1 == 1) {
                 memory.outlet(stream.index).note_shipped();

@@ -89,10 +89,12 @@ impl RankEnd {
     /// Call in a child of `fork`, which would otherwise keep the memory of neighbours' logs after they have died.
     pub fn close_logs_in_child(&mut self) {
         self.receiving.close_logs().for_each(drop);
+        self.adapter.close_in_child();
     }
 
     fn descriptors(&self) -> impl Iterator<Item = &Socket> + Clone {
-        self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors())
+        let lanes = self.sending.sockets().chain(self.receiving.sockets());
+        lanes.chain(self.loggers.descriptors()).chain(self.adapter.descriptors())
     }
 
     fn add_lane(
@@ -116,24 +118,27 @@ impl RankEnd {
         let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
         // The daemon counts only connections. Logs have the descriptors that those leave, and datagrams the rest.
-        while self.descriptors().count() + sockets.len() > lane::MOST_SOCKETS
+        let needed = sockets.len() + self.adapter.needs(&memory);
+        while self.descriptors().count() + needed > lane::MOST_SOCKETS
             && (self.receiving.close_datagrams() || self.sending.close_datagrams())
         {}
         // A lane that loses its log is made anew.
-        match (self.descriptors().count() + sockets.len()).saturating_sub(lane::MOST_SOCKETS) {
+        match (self.descriptors().count() + needed).saturating_sub(lane::MOST_SOCKETS) {
             1.. if matches!(role, Role::Receiver { is_local: true, .. }) => sockets.clear(),
             lacking => self.receiving.close_logs().take(lacking).for_each(LaneMemory::note_broken),
         }
+        let taken = Vec::from_iter(self.descriptors().map(Socket::number));
+        let adapter = self.adapter.open_for(&memory, taken.iter().copied());
         let mut sockets =
             Socket::install(sockets, &secrets, self.descriptors().map(Socket::number))?.into_iter();
         match role {
-            Role::Sender(to) => self.sending.add(memory, &to, sockets.next(), doorbells),
+            Role::Sender(to) => self.sending.add(memory, &to, sockets.next(), adapter, doorbells),
             Role::Receiver { source, stream, is_local } => {
                 memory.protect_outlets().ok()?;
                 let (socket, log) = if is_local { (None, sockets.next()) } else { (sockets.next(), None) };
                 self.receiving.add(memory, source, stream, socket, log, doorbells)
             }
-            Role::Asker => self.loggers.asking = Some(Box::new(AskingLanes::new(memory, sockets)?)),
+            Role::Asker => self.loggers.asking = Some(Box::new(AskingLanes::new(memory, sockets, adapter)?)),
             Role::Logger => self.loggers.answering.push(AnsweringLane::new(memory, sockets.next()?)),
             Role::Marks | Role::DatagramsTo(_) | Role::DatagramsFrom(_) => unreachable!("that is no lane"),
         }

@@ -44,11 +44,19 @@ impl LoggerLanes {
 
     /// Those to poll.
     pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
-        self.answering.iter().map(|it| &it.socket).chain(self.asking.iter().flat_map(|it| it.sockets()))
+        let answering = self.answering.iter().filter(|it| it.is_polled).map(|it| &it.socket);
+        answering.chain(self.asking.iter().flat_map(|it| it.polled()))
     }
 
     pub fn descriptors(&self) -> impl Iterator<Item = &Socket> + Clone {
-        self.sockets().chain(self.asking.iter().map(|it| &it.alarm.timer))
+        let asking = self.asking.iter().flat_map(|it| it.sockets().chain([&it.alarm.timer]));
+        self.answering.iter().map(|it| &it.socket).chain(asking)
+    }
+
+    /// Whether an ask or an answer may come with nothing to wake the rank.
+    pub fn must_watch_windows(&self) -> bool {
+        self.answering.iter().any(AnsweringLane::may_have_window)
+            || self.asking.as_ref().is_some_and(|it| it.awaits_replies())
     }
 
     /// Their mappings and descriptors did not come back.
@@ -134,21 +142,23 @@ impl RankEnd {
     #[inline]
     pub(super) fn read_logger_lanes(&mut self) {
         let LoggerLanes { asking, answering, buffer, .. } = &mut self.loggers;
-        let (mut has_ended, mut has_answer) = (false, false);
-        for index in self.receiving.others_ready() {
-            if let Some(lane) = answering.get_mut(index) {
-                lane.answer(buffer);
+        let (mut has_changed, mut has_answer, mut ready) = (false, false, self.receiving.others_ready());
+        for lane in answering {
+            let is_ready = lane.is_polled && ready.next() == Some(true);
+            if is_ready || lane.has_work_in_window() {
+                has_changed |= lane.answer(is_ready, buffer);
                 self.is_urgent |= lane.is_filling();
-                has_ended |= lane.has_ended;
-            } else if let Some(lanes) = asking {
-                lanes.read(index - answering.len());
-                (has_ended, has_answer) = (has_ended | lanes.has_ended, true);
             }
         }
+        if let Some(lanes) = asking {
+            has_answer = lanes.read(&mut ready);
+            has_changed |= lanes.has_ended || std::mem::take(&mut lanes.has_left_socket);
+        }
+        drop(ready);
         if has_answer {
             self.use_answers();
         }
-        if has_ended {
+        if has_changed {
             self.review_logger_lanes();
         }
         if self.is_urgent {

@@ -16,7 +16,7 @@ use crate::carrying::Carrying;
 use crate::displacement::Displacement;
 use crate::fd;
 use crate::holds::Reasons;
-use crate::lane::{IncomingLanes, OutgoingLanes};
+use crate::lane::{IncomingLanes, OutgoingLanes, OwnAdapter};
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::log_growth::LogGrowth;
 use crate::ring::{Reader, Writer};
@@ -74,6 +74,8 @@ pub struct RankEnd {
     sending: OutgoingLanes,
     receiving: IncomingLanes,
     loggers: LoggerLanes,
+    /// It goes after the queue pairs of the lanes.
+    adapter: OwnAdapter,
     lane_changes: u32,
     releases: u32,
     is_away: bool,
@@ -143,6 +145,7 @@ impl RankEnd {
             sending: OutgoingLanes::new(setup.ranks, setup.page_size),
             receiving: IncomingLanes::new(setup.ranks),
             loggers: LoggerLanes::default(),
+            adapter: OwnAdapter::default(),
             lane_changes: 0,
             releases: 0,
             is_away: false,
@@ -163,6 +166,7 @@ impl RankEnd {
     /// Drops a link that was captured in a checkpoint. Its mapping did not come back, and its
     /// address may belong to something else by now.
     pub fn discard_after_restore(self) {
+        self.adapter.discard_after_restore();
         self.sending.discard_after_restore();
         self.receiving.discard_after_restore();
         self.carrying.discard_after_restore();

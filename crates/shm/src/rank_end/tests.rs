@@ -52,7 +52,7 @@ impl Pair {
         memory.outlet(0).open(ORIGIN);
         daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
         assert!((0..64).all(|page| daemon.give_page(page)));
-        sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
+        sender.sending.add(open(), &[Some((1, ORIGIN))], None, None, vec![daemon.address().clone()]);
         let memory = Arc::new(memory);
         receiver.receiving.add(open(), 0, 0, None, log(&mut daemon, &memory), Vec::new());
         receiver.receiving.merger.trim(0, &[], Mark::START);
@@ -212,7 +212,7 @@ fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
     let outlet = memory.outlet(0);
     outlet.open(ORIGIN);
     daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
-    sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
+    sender.sending.add(open(), &[Some((1, ORIGIN))], None, None, vec![daemon.address().clone()]);
     assert!(daemon.give_page(0) && daemon.give_page(1));
     // The receiver has given no credit, so this stays in the log. The daemon spills it, and needs the memory.
     assert_eq!(sender.append(1, 4096, sevens), 4096);

@@ -21,6 +21,9 @@ const SPIN_ON_OWN_CORE: Duration = Duration::from_millis(1);
 const LOOKS_AT_RINGS: usize = 16;
 /// The longest sleep of a rank that may not be woken for a message which is being written.
 const NAP: Duration = Duration::from_micros(200);
+/// A write to a window wakes nobody. A rank that may get one sleeps for this part of the time that it has waited, within these bounds.
+const PART_NAPPED: u32 = 16;
+const WINDOW_NAP: Range<Duration> = Duration::from_micros(20)..Duration::from_millis(4);
 
 impl RankEnd {
     /// Does what the lanes need of a rank that waits, and says whether anything has arrived.
@@ -173,11 +176,19 @@ impl RankEnd {
             match pause {
                 Pause::Spin => self.watch_rings(),
                 Pause::Yield => self.offer_core(now),
+                Pause::Sleep if serves_lanes && self.must_watch_windows() => {
+                    let nap = ((now - began) / PART_NAPPED).clamp(WINDOW_NAP.start, WINDOW_NAP.end);
+                    self.sleep(nap.min(deadline - now), serves_lanes, &mut is_ready)
+                }
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
             just_now = (pause == Pause::Spin).then_some(now);
         }
         (true, just_now)
+    }
+
+    fn must_watch_windows(&self) -> bool {
+        self.receiving.may_have_windows() || self.loggers.must_watch_windows()
     }
 
     /// For a rank that has looked in vain until `now`.
@@ -190,7 +201,7 @@ impl RankEnd {
     #[inline]
     fn watch_rings(&mut self) {
         for _ in 0..if self.receiving.polled().is_empty() { LOOKS_AT_RINGS } else { 1 } {
-            if self.receiving.has_mail() {
+            if self.receiving.has_mail() || self.receiving.has_mail_in_window() {
                 return;
             }
             std::hint::spin_loop();

@@ -68,7 +68,8 @@ pub fn save(
         let advice: u8 = (0..).zip(ADVICE).map(|(bit, (_, flag))| u8::from(has(flag)) << bit).sum();
         let settings = Settings { is_locked: has(b"lo"), is_unreserved: has(b"nr"), advice };
         let of_the_kernel = area.start >= USER_TOP || area.is_vdso_part() || area.name == b"[uprobes]";
-        if of_the_kernel || procfs::contains(area.name, LEFT_OUT) {
+        let is_ignored = options.ignore_memory.is_some_and(|range| range().contains(&(area.start as usize)));
+        if of_the_kernel || is_ignored || procfs::contains(area.name, LEFT_OUT) {
             continue;
         }
         let is_stack = stack.contains(&area.start);

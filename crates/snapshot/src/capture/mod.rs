@@ -44,6 +44,8 @@ pub struct Options<'a> {
     /// Mappings of files that lie within these come back with stand-ins, whatever has become of the files.
     /// One that is shared and writable stays so, as anonymous memory.
     pub copied_memory: &'a [std::ops::Range<u64>],
+    /// Mappings that begin within what this gives do not come back.
+    pub ignore_memory: Option<fn() -> std::ops::Range<usize>>,
     pub substitutes: &'a [Substitute],
     pub surroundings: Surroundings,
     /// What the caller knows of shared mappings of files.

@@ -2,7 +2,7 @@
 
 use super::dialogue::{Answer, Facts, Plan, Request};
 use super::findings::{Findings, Topic};
-use super::{binary, disks, limits, ports, trial};
+use super::{binary, disks, limits, ports, trial, verbs};
 use crate::contact::address;
 use crate::launch::checks;
 use crate::words::{Result, answer, refusal};
@@ -46,6 +46,7 @@ pub fn examine(name: Option<String>) -> Result<i32> {
         ..Facts::default()
     };
     job.distinct_programs().for_each(|program| examine_program(job, program, &mut facts, findings));
+    verbs::check(job, me, findings);
     // Machines that share a computer share its kernel.
     let is_first_here = !job.hosts[..me].iter().any(|host| address::is_local(host.address.ip()));
     match checks::system(job) {

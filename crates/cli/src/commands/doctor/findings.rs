@@ -21,6 +21,7 @@ pub enum Topic {
     Limits,
     Clocks,
     Ports,
+    Verbs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

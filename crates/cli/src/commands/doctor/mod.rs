@@ -18,6 +18,7 @@ mod platforms;
 mod ports;
 mod sizing;
 mod trial;
+mod verbs;
 mod visits;
 
 pub use examiner::examine;

@@ -299,6 +299,7 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
         rebalance_after: options.rebalance_after.unwrap_or(old.rebalance_after),
         on_event: options.on_event.as_deref().map_or(Ok(old.on_event.clone()), describe::event_hook)?,
         rehearses: false,
+        network: options.network.or(&old.network)?,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         expect_loss_every: options.expect_loss_every.or(old.expect_loss_every),
         stores_all_copies: options

@@ -24,13 +24,16 @@ use std::cell::{RefCell, RefMut};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-const PREFIX: usize = 8;
+pub const PREFIX: usize = 8;
 const LONGEST_FRAME: usize = HEADER + LONGEST_PIECE;
 pub const LONGEST_RECORD: usize = PREFIX + LONGEST_FRAME + TAG;
 /// Copying a frame of this length at each end costs as much as another record.
-const LONG_FRAME: usize = 6 << 10;
+pub const LONG_FRAME: usize = 6 << 10;
 /// The addressee of a record whose frames may be for any streams.
 const ANY: u8 = u8::MAX;
+/// That of a reply in a [window](super::window), whose position is its number times this length.
+const REPLY: u8 = ANY - 1;
+const REPLY_SPAN: u64 = 1 << 10;
 /// AES-GCM's margin shrinks with the data under one key.
 const BYTES_PER_KEY: u64 = 1 << 34;
 
@@ -61,6 +64,16 @@ fn prefix(len: usize, addressee: u8, position: u64) -> [u8; PREFIX] {
 /// The tag thus covers all that the prefix says.
 fn nonce(position: u64, addressee: u8) -> u64 {
     position << 8 | u64::from(addressee)
+}
+
+fn addressee_of(stream: Option<usize>) -> u8 {
+    stream.filter(|&it| it < super::MOST_STREAMS).map_or(ANY, |it| it as u8)
+}
+
+/// That of an encrypted record which begins with this word.
+#[inline]
+pub fn size_of_record(prefix: u64) -> usize {
+    PREFIX + usize::from(prefix as u16) + TAG
 }
 
 impl Cipher {
@@ -156,8 +169,7 @@ impl Socket {
             out.extend(PREFIX + HEADER)[PREFIX..].copy_from_slice(&header);
             if bytes.len() >= LONG_FRAME {
                 out.extend(bytes.len());
-                let addressee = if stream < super::MOST_STREAMS { stream as u8 } else { ANY };
-                self.seal(memory, addressee, bytes, out, start);
+                self.seal(memory, Some(stream), bytes, out, start);
                 continue;
             }
             out.extend(bytes.len()).copy_from_slice(bytes);
@@ -167,23 +179,76 @@ impl Socket {
                 out.extend(HEADER).copy_from_slice(&header);
                 out.extend(bytes.len()).copy_from_slice(bytes);
             }
-            self.seal(memory, ANY, &[], out, start);
+            self.seal(memory, None, &[], out, start);
         }
     }
 
     /// Makes a record of all in `out` from `start`, which has room for the prefix at its beginning and for `last` at its end.
-    fn seal(&self, memory: &LaneMemory, addressee: u8, last: &[u8], out: &mut Packed, start: usize) {
-        let (room, frames) = out.room[start..out.len].split_at_mut(PREFIX);
+    fn seal(&self, memory: &LaneMemory, stream: Option<usize>, last: &[u8], out: &mut Packed, start: usize) {
+        let end = out.len - start;
+        out.extend(TAG);
+        out.len = start + self.seal_record(memory, stream, last, &mut out.room[start..], end);
+    }
+
+    /// The same for the start of `record`, up to `end`, behind which there is room for a tag. Gives its size.
+    #[inline]
+    pub(super) fn seal_record(
+        &self,
+        memory: &LaneMemory,
+        stream: Option<usize>,
+        last: &[u8],
+        record: &mut [u8],
+        end: usize,
+    ) -> usize {
+        let ((room, frames), addressee) = (record[..end].split_at_mut(PREFIX), addressee_of(stream));
         let Some(cipher) = &self.cipher else {
             room.copy_from_slice(&prefix(frames.len(), addressee, 0));
             let at = frames.len() - last.len();
-            return frames[at..].copy_from_slice(last);
+            frames[at..].copy_from_slice(last);
+            return end;
         };
-        let size = PREFIX + frames.len() + TAG;
+        let size = end + TAG;
         let position = memory.socket_positions(cipher.socket)[WRITING].fetch_add(size as u64, Relaxed);
         room.copy_from_slice(&prefix(frames.len(), addressee, position));
         let tag = cipher.key(WRITING, position).seal(nonce(position, addressee), &[], last, frames);
-        out.extend(TAG).copy_from_slice(&tag);
+        record[end..size].copy_from_slice(&tag);
+        size
+    }
+
+    /// Makes a window's reply, which is its number and length, then `first` and the frames, encrypted, and a tag. Gives its size.
+    pub(super) fn seal_reply<'a>(
+        &self,
+        memory: &LaneMemory,
+        first: [u8; 8],
+        frames: impl Iterator<Item = Frame<'a>>,
+        reply: &mut [u8],
+    ) -> usize {
+        let Some(cipher) = &self.cipher else { return 0 };
+        let mut end = PREFIX;
+        let mut append = |bytes: &[u8]| {
+            reply[end..][..bytes.len()].copy_from_slice(bytes);
+            end += bytes.len();
+        };
+        append(&first);
+        frames.for_each(|frame| [&frame.header(), frame.bytes].into_iter().for_each(&mut append));
+        let number = memory.replies().fetch_add(1, Relaxed).wrapping_add(1);
+        let at = number.wrapping_mul(REPLY_SPAN);
+        let tag = cipher.key(WRITING, at).seal_in_place(nonce(at, REPLY), &[], &mut reply[PREFIX..end]);
+        reply[..PREFIX].copy_from_slice(&(number << 16 | (end - PREFIX) as u64).to_le_bytes());
+        reply[end..][..TAG].copy_from_slice(&tag);
+        end + TAG
+    }
+
+    /// Gives the number and the text of a reply that is whole and true.
+    pub(super) fn open_reply<'a>(&self, reply: &'a mut [u8]) -> Option<(u64, &'a [u8])> {
+        let (prefix, rest) = reply.split_first_chunk_mut()?;
+        let prefix = u64::from_le_bytes(*prefix);
+        let (text, rest) = rest.split_at_mut_checked(usize::from(prefix as u16))?;
+        // The nonce has no room for the highest bits, which the tag would then not cover.
+        let at = Some((prefix >> 16) * REPLY_SPAN).filter(|at| at >> 56 == 0)?;
+        let mut key = self.cipher.as_ref()?.key(READING, at);
+        key.open_in_place(nonce(at, REPLY), &[], text, rest.first_chunk()?).ok()?;
+        Some((prefix >> 16, text))
     }
 
     /// Says whether the socket took all of them at once.

@@ -7,6 +7,7 @@ use crate::lane::frame::{Frame, HEADER};
 use crate::lane::grant::Socket;
 use crate::lane::memory::{LaneMemory, Path, Reading};
 use crate::lane::records::{self, Record};
+use crate::lane::window;
 use crate::sync::AtomicU64;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
@@ -25,6 +26,7 @@ fn add(count: &AtomicU64, more: u64) {
 pub struct Inflow {
     socket: Socket,
     datagrams: Option<Socket>,
+    windows: Option<window::Reader>,
     has_ended: bool,
     rings: Rings,
     /// The stream of this rank.
@@ -50,8 +52,8 @@ struct Sorter<'a> {
 }
 
 impl Inflow {
-    pub fn new(socket: Socket, rings: Rings, own: usize) -> Inflow {
-        Inflow { socket, datagrams: None, has_ended: false, rings, own }
+    pub fn new(socket: Socket, rings: Rings, own: usize, memory: &LaneMemory) -> Inflow {
+        Inflow { socket, datagrams: None, windows: window::Reader::of(memory), has_ended: false, rings, own }
     }
 
     pub fn sockets(&self) -> [Option<&Socket>; 2] {
@@ -59,8 +61,24 @@ impl Inflow {
     }
 
     /// Those that say when there is something to [`read`](Self::read).
-    pub fn polled(&self) -> impl Iterator<Item = &Socket> {
-        self.sockets().into_iter().flatten().filter(|_| !self.has_ended)
+    pub fn polled(&self, memory: &LaneMemory) -> impl Iterator<Item = &Socket> {
+        let is_polled = !self.has_ended && !self.has_left_sockets(memory);
+        self.sockets().into_iter().flatten().filter(move |_| is_polled)
+    }
+
+    /// If so, no socket says when there is something. It has to be asked whether it [has mail in one](Self::has_mail_in_window).
+    pub fn may_have_windows(&self) -> bool {
+        self.windows.is_some() && !self.has_ended
+    }
+
+    #[inline]
+    pub fn has_mail_in_window(&self, memory: &LaneMemory) -> bool {
+        self.windows.as_ref().is_some_and(|it| it.has_mail(memory))
+    }
+
+    #[inline]
+    pub fn has_left_sockets(&self, memory: &LaneMemory) -> bool {
+        self.windows.as_ref().is_some_and(|it| it.is_in_use(memory))
     }
 
     pub fn set_datagrams(&mut self, socket: Option<Socket>, memory: &LaneMemory) {
@@ -74,7 +92,7 @@ impl Inflow {
         std::mem::forget((self.socket, self.datagrams));
     }
 
-    /// Moves what has come on the [polled](Self::polled) sockets that are ready into the rings, unless a neighbour is doing so. `aside` is asked under the lock. It fails when the connection has ended.
+    /// Moves what has come on the [polled](Self::polled) sockets that are ready, or in a window, into the rings, unless a neighbour is doing so. `aside` is asked under the lock. It fails when the connection has ended.
     #[inline]
     pub fn read<'a>(
         &'a mut self,
@@ -83,7 +101,7 @@ impl Inflow {
         buffer: &mut [u8],
         aside: impl FnOnce() -> Option<Aside<'a>>,
     ) -> Result<(), Corrupt> {
-        let Inflow { socket, datagrams, has_ended, rings, own } = self;
+        let Inflow { socket, datagrams, windows, has_ended, rings, own } = self;
         if *has_ended {
             return Err(Corrupt);
         }
@@ -95,6 +113,10 @@ impl Inflow {
             if let Some(datagrams) = datagrams.as_ref().filter(|_| are_datagrams_ready && is_stream_empty) {
                 sorter.read_datagrams(socket, datagrams, reading, buffer);
             }
+            if let Some(windows) = windows {
+                let is_stuck = windows.read(socket, memory, buffer, |record| sorter.sort(record)).is_err();
+                sorter.has_failed |= is_stuck;
+            }
             sorter.rings.wake(sorter.stirred & !(1 << *own), memory);
             if sorter.has_failed {
                 // Whatever follows a bad frame fails its check, or is a piece with a true position.
@@ -105,11 +127,12 @@ impl Inflow {
         if *has_ended { Err(Corrupt) } else { Ok(()) }
     }
 
-    /// Whether the sender should hear that its datagrams have come. If this rank `is_idle`, that is so sooner.
+    /// Whether the sender should hear that its datagrams have come, or its writes to a window. If this rank `is_idle`, that is so sooner.
     #[inline]
     pub fn owes_confirmation(&self, memory: &LaneMemory, is_idle: bool) -> bool {
         self.datagrams.is_some()
             && memory.unconfirmed().load(Relaxed) >= if is_idle { WINDOW / 2 } else { WINDOW * 5 / 8 }
+            || self.windows.as_ref().is_some_and(|it| it.owes_reply(memory, is_idle))
     }
 
     /// One write does for all the lane's streams.
@@ -121,12 +144,12 @@ impl Inflow {
             let confirmation =
                 Confirmation { taken: records::taken(memory), arrived, do_all_read }.frame(&mut room);
             memory.unconfirmed().store(0, Relaxed);
-            let credit = streams.map(|(index, stream)| {
-                let credit = stream.credit().load(Acquire);
-                stream.credit_told().store(credit, Relaxed);
-                Frame::new(index, credit, &[])
-            });
-            if !self.socket.send_frames(memory, credit.chain([confirmation])) {
+            streams.clone().for_each(|(_, it)| it.credit_told().store(it.credit().load(Acquire), Relaxed));
+            let credit = streams.map(|(index, it)| Frame::new(index, it.credit_told().load(Relaxed), &[]));
+            self.windows.iter().for_each(|it| it.reply(&self.socket, memory, credit.clone()));
+            if !self.has_left_sockets(memory)
+                && !self.socket.send_frames(memory, credit.chain([confirmation]))
+            {
                 memory.note_broken();
             }
         });

@@ -7,6 +7,7 @@ pub mod ring;
 pub mod tcp;
 #[cfg(all(test, not(loom)))]
 mod tests;
+pub mod verbs;
 
 use super::frame::Frame;
 use super::grant::Socket;
@@ -28,20 +29,24 @@ pub trait Wire: Send {
         Self: Sized;
 
     /// Goes on with what has been posted, and says whether all of that has left.
-    fn flush(&mut self) -> Result<bool, Broken>;
+    fn flush(&mut self, memory: &LaneMemory) -> Result<bool, Broken>;
 
     /// The latest that is known of what all frames of this stream may cost together.
     fn credit(&mut self, stream: usize, memory: &LaneMemory) -> Result<u64, Broken>;
+
+    /// Whether each post costs so much that sends should wait for each other.
+    fn is_dear(&self) -> bool {
+        false
+    }
 
     /// If it is nothing more than those.
     fn rings(&mut self) -> Option<&mut ring::Rings> {
         None
     }
 
-    /// For a wire that can lose frames and repair that by itself. Call now and then while waiting.
-    /// Says whether there is then something to [flush](Self::flush).
-    fn tend(&mut self, _now: Duration) -> bool {
-        false
+    /// For a wire that has to look for lost frames. Call now and then while waiting. False if there is then something to [flush](Self::flush).
+    fn tend(&mut self, _now: Duration, _memory: &LaneMemory) -> Result<bool, Broken> {
+        Ok(true)
     }
 
     /// If so, the rank must not sleep for long.

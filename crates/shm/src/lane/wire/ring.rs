@@ -120,7 +120,7 @@ impl Wire for Rings {
         })
     }
 
-    fn flush(&mut self) -> Result<bool, Broken> {
+    fn flush(&mut self, _: &LaneMemory) -> Result<bool, Broken> {
         Ok(true)
     }
 

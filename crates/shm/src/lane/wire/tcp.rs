@@ -51,6 +51,11 @@ impl Connection {
         }
     }
 
+    #[inline]
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
     fn read_replies(&mut self, memory: &LaneMemory) -> Result<(), Broken> {
         let take = |frames: &mut &[u8]| {
             while let Some(frame) = Frame::split_off(frames, Confirmation::STREAM + 1)? {
@@ -128,12 +133,12 @@ impl Wire for Connection {
         self.socket.pack(memory, some, &mut self.packed);
         if self.sent < self.packed.bytes().len() && !self.send_datagram(memory)? {
             self.fall_back();
-            self.flush()?;
+            self.flush(memory)?;
         }
         Ok(())
     }
 
-    fn flush(&mut self) -> Result<bool, Broken> {
+    fn flush(&mut self, _: &LaneMemory) -> Result<bool, Broken> {
         let unwritten = &self.packed.bytes()[self.sent..];
         if unwritten.is_empty() {
             return Ok(true);
@@ -154,8 +159,13 @@ impl Wire for Connection {
         self.read_replies(memory).map(|()| self.credit[stream])
     }
 
-    fn tend(&mut self, now: Duration) -> bool {
-        self.runs.is_overdue(now) && self.needs_tending() && self.fall_back()
+    fn is_dear(&self) -> bool {
+        true
+    }
+
+    fn tend(&mut self, now: Duration, memory: &LaneMemory) -> Result<bool, Broken> {
+        let has_fallen_back = self.runs.is_overdue(now) && self.needs_tending() && self.fall_back();
+        if has_fallen_back { self.flush(memory) } else { Ok(true) }
     }
 
     fn needs_tending(&self) -> bool {

@@ -43,7 +43,7 @@ fn carry(lengths: &[usize], mut fate: impl FnMut() -> Fate) -> usize {
     };
     let (mut wire, mut inflow) = (
         Connection::new(borrowed(&stream.0, Some([1, 2]))),
-        Inflow::new(borrowed(&stream.1, Some([2, 1])), rings, 0),
+        Inflow::new(borrowed(&stream.1, Some([2, 1])), rings, 0, &there),
     );
     there.stream(1).takes_datagrams().store(1, std::sync::atomic::Ordering::Relaxed);
     wire.set_datagrams(Some(borrowed(&near.0, None)));
@@ -57,7 +57,7 @@ fn carry(lengths: &[usize], mut fate: impl FnMut() -> Fate) -> usize {
             let bytes = vec![number as u8; len];
             assert!(wire.post(std::iter::once(Frame::new(number % 2, number as u64, &bytes)), &here).is_ok());
         } else {
-            wire.tend(Duration::MAX);
+            assert!(wire.tend(Duration::MAX, &here).is_ok());
         }
         let mut read = |ready| {
             assert_eq!(inflow.read(ready, &there, &mut buffer, || None), Ok(()));
@@ -76,7 +76,7 @@ fn carry(lengths: &[usize], mut fate: impl FnMut() -> Fate) -> usize {
             }
             taken - before
         };
-        while wire.flush().ok() == Some(false) {
+        while wire.flush(&here).ok() == Some(false) {
             read([true, false]);
         }
         (0..2).for_each(|_| _ = read([true, false]));
