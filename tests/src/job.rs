@@ -103,7 +103,9 @@ impl Job {
         (self.repeats, self.has_script) = (program.is_repeated(), program.is_script());
         let further = program.args.split(" : -n ").skip(1).filter_map(|rest| rest.split(' ').next());
         self.ranks += further.map(|ranks| ranks.parse::<usize>().expect("-n takes a number")).sum::<usize>();
-        let mut command = self.workspace.regrow(&format!("{verb} --store store {options} --"));
+        let lacks_verbs = crate::verbs::is_for_all_jobs() && !options.contains("--network");
+        let network = if lacks_verbs { crate::over_verbs() } else { String::new() };
+        let mut command = self.workspace.regrow(&format!("{verb} --store store {network} {options} --"));
         command.arg(&program.path).args(program.args.split_whitespace());
         eprintln!("{command:?}");
         command

@@ -10,23 +10,34 @@ use std::process::Command;
 /// Only a lane whose rings have carried messages has this much memory.
 const USED: u64 = 128 << 10;
 
+/// The start of each address at which the mock of an adapter maps the windows of other machines.
+const ANNEX: &str = "2280";
+
 /// Where in its use of a lane a rank is struck.
 #[derive(Clone, Copy, Debug)]
 pub enum InLane {
-    /// It has taken bytes from a socket, and holds the lock that its neighbours need for that.
+    /// It has taken bytes from a socket, and holds the lock that its neighbours need for that. Over verbs it has just taken the lock.
     Read,
-    /// The socket has taken only part of a frame.
+    /// The socket has taken only part of a frame, or only part of it has landed in the window.
     Write,
 }
 
 impl Process {
+    /// Such a lane has memory though it brings nothing. Its sender maps it in one piece, and the daemon twice.
+    fn sends_by_window(self, inode: u64) -> bool {
+        let pieces =
+            |it: Process| it.read("maps").lines().filter(|it| it.contains(&format!(" {inode} "))).count();
+        pieces(self) == 1 && self.parent().and_then(Process::find).is_some_and(|daemon| pieces(daemon) == 2)
+    }
+
     /// The resident bytes of each lane that it has mapped, by inode.
     pub fn lanes(self) -> BTreeMap<u64, u64> {
         let maps = self.read("smaps");
         let mut lines = maps.lines();
         let word = |line: &str, index| line.split_whitespace().nth(index)?.parse::<u64>().ok();
         let next = || {
-            let inode = word(lines.find(|line| line.contains("/memfd:regrow-lane"))?, 4)?;
+            let inode =
+                word(lines.find(|line| line.contains("/memfd:regrow-lane") && !line.starts_with(ANNEX))?, 4)?;
             Some((inode, word(lines.find(|line| line.starts_with("Rss:"))?, 1)? << 10))
         };
         std::iter::from_fn(next).collect()
@@ -41,11 +52,13 @@ impl Job {
     /// Waits until `count` lanes that are not among `old` have brought messages to the rank's machine, or from the rank
     /// to its neighbours. Gives all the lanes that it has then.
     pub fn wait_for_lanes(&mut self, rank: usize, count: usize, old: &BTreeSet<u64>) -> BTreeSet<u64> {
-        let process = self.process_of(rank);
-        self.wait(&format!("rank {rank} to use {count} new lanes"), |_| {
+        let (process, is_over_verbs) = (self.process_of(rank), self.status().is_over_verbs());
+        self.wait(&format!("rank {rank} to use {count} new lanes"), |job| {
             let lanes = process.lanes();
-            let used = lanes.iter().filter(|&(inode, &bytes)| bytes >= USED && !old.contains(inode));
-            (used.count() >= count).then(|| lanes.into_keys().collect())
+            let is_new = |inode| !(old.contains(inode) || is_over_verbs && process.sends_by_window(*inode));
+            let used = lanes.iter().filter(|&(inode, &bytes)| bytes >= USED && is_new(inode));
+            let is_ready = used.count() >= count && (!is_over_verbs || job.look()?.lanes_by_network().1 == 0);
+            is_ready.then(|| lanes.into_keys().collect())
         })
     }
 
@@ -71,6 +84,9 @@ impl Job {
                 std::fs::read_dir(&descriptors).ok()?.flatten().flat_map(|it| it.path().read_link());
             targets.find(|target| target.as_os_str() == "anon_inode:[timerfd]")
         });
+        if self.status().is_over_verbs() {
+            self.wait_for_verbs(1);
+        }
         self
     }
 
@@ -103,6 +119,12 @@ impl Job {
         self
     }
 
+    /// Makes the queue pairs from the rank and to its machine fail.
+    pub fn fail_queue_pairs(&mut self, rank: usize) -> &mut Job {
+        succeed(self.lane_fault(rank).arg("fail"));
+        self
+    }
+
     /// Leaves the daemons that have ranks no descriptors to spare, so that there are lanes only within machines. They can then start no rank.
     pub fn rule_out_lanes_between_machines(&mut self) -> &mut Job {
         self.wait_until("all ranks to start", |now| now.ranks.iter().all(|rank| rank.pid.is_some()));
@@ -125,6 +147,9 @@ impl Job {
     fn lane_fault(&mut self, rank: usize) -> Command {
         let mut command = Command::new(Program::new("lane_faults.c", "").path);
         command.arg(self.process_of(rank).pid.to_string());
+        if self.status().is_over_verbs() {
+            command.env("FABRIC", crate::verbs::home_of_mock().join("fabric"));
+        }
         command
     }
 }

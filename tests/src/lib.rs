@@ -33,6 +33,7 @@ mod sshd;
 mod status;
 mod usage;
 mod user;
+mod verbs;
 mod workspace;
 
 pub use cluster::{Cluster, DiskCall, Way};
@@ -49,6 +50,7 @@ pub use sshd::Sshd;
 pub use status::{Archive, Lateness, Machine, Rank, Status};
 pub use usage::Usage;
 pub use user::{User, system_libraries};
+pub use verbs::over_verbs;
 
 use std::path::{Path, PathBuf};
 

@@ -155,7 +155,7 @@ fn last_change(path: &Path) -> Option<SystemTime> {
 }
 
 /// Keeps what `build` makes under the staged build, for other tests' processes, and to be run by hand after a failure.
-fn built_once(source: &str, build: impl FnOnce(&Path) -> PathBuf) -> PathBuf {
+pub(crate) fn built_once(source: &str, build: impl FnOnce(&Path) -> PathBuf) -> PathBuf {
     static STAMP: LazyLock<String> = LazyLock::new(|| {
         let sources = ["tests/programs", "tests/src/program.rs", "bench", "examples"];
         format!("{:?}", sources.map(|it| last_change(&repository().join(it))))

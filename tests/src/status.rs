@@ -47,6 +47,16 @@ pub struct Machine {
     /// Microseconds, and how many receipts took up to that long.
     pub time_to_saved: Vec<(u64, u64)>,
     pub most_logger_bytes: u64,
+    #[serde(default)]
+    pub verbs: Option<VerbsUse>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct VerbsUse {
+    pub lanes: u32,
+    pub wide_lanes: u32,
+    pub lanes_on_tcp: u32,
+    pub trouble: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

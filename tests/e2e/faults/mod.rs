@@ -19,6 +19,7 @@ mod ranks;
 mod returning;
 mod shares;
 mod strangers;
+mod verbs;
 
 use regrow_tests::{Cluster, Outcome, Program};
 

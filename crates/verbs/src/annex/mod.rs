@@ -160,8 +160,8 @@ pub(crate) fn enter() -> Result<Inside, Failure> {
 impl Inside {
     /// For a call that has just returned `made`, which is null if it failed.
     pub fn check<T>(&self, call: &str, made: *mut T) -> Result<*mut T, Failure> {
-        // SAFETY: that is this thread's own.
         if made.is_null() {
+            // SAFETY: that is this thread's own.
             Err(Failure::refused(call, unsafe { *(self.__errno_location)() }))
         } else {
             Ok(made)

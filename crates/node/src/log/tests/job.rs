@@ -418,6 +418,7 @@ impl RankProcesses for World {
             appnum: 0,
             first_placement: Default::default(),
             protected: true,
+            has_verbs: false,
             carrying: Default::default(),
             is_resumed: false,
             machine: String::new(),
