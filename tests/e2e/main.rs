@@ -56,6 +56,7 @@ mod memory;
 mod models;
 mod monitors;
 mod mpi;
+mod multiple;
 mod odd_files;
 mod old_releases;
 mod open_bugs;

@@ -66,15 +66,16 @@ pub use areas::main_stack;
 pub use children::{is_starting_child, print_before_abort};
 pub use code::become_kept_program;
 pub use files::handlers::has_news as has_handler_news;
-pub use files::turns::{Step, Wait};
+pub use files::turns::{Step, Wait, enable_entries, share_entries};
 pub use fork::set_fork_handler;
 pub use gate::collectors::SideStack;
+pub use order::entries;
 pub use order::notes as thread_notes;
 pub use order::timers::is_for_this_thread as has_own_timers;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::{divert_instructions, wrap_imports};
 pub use regrow_sys::limits::lift_limits;
-pub use regrow_sys::{halt_by, process::thread, role::is_rank};
+pub use regrow_sys::{halt_by, process::has_had_threads, process::thread, role::is_rank};
 pub use route::make;
 pub use script::{
     await_lease_of_script, before_change, die_with_parent, is_awaited, note_finalized, take_over_from_tee,

@@ -315,6 +315,13 @@ impl Entry<'_> {
         for Parameter { name, written, .. } in &buffers {
             emit!(body, "let (p_{name}, section_{name}) = Section::of(p_{name}, {written});");
         }
+        // What follows the call uses the library's state too.
+        let has_any =
+            Vec::from_iter(buffers.iter().map(|p| format!("section_{}.is_some()", p.name))).join(" || ");
+        emit!(
+            body,
+            "let _entry = if {has_any} {{ regrow_rank::apart_for_call(regrow_rank::threads::enter) }} else {{ None }};"
+        );
         let request = self.call.parameters.iter().find(|p| p.kind == Kind::Handle("Request"));
         emit!(body, "let code = {};", self.through_c("i32", self.checked_invocation()));
         for Parameter { name, .. } in &buffers {

@@ -7,7 +7,6 @@ use crate::abi::{Buffer, Out, OutText, Slot};
 use crate::collective::{self, Channel, Link};
 use crate::comm::{Comm, Context};
 use crate::constants::*;
-use crate::entry_lock::EntryLock;
 use crate::error::{Result, ensure, natural};
 use crate::handle::Handle;
 use crate::info::Info;
@@ -82,10 +81,14 @@ pub fn init() -> Result<()> {
 }
 
 pub fn init_thread(required: i32, provided: Out) -> Result<()> {
-    // Threads that race inside MPI would make choices that no receipt records.
-    start(required.clamp(THREAD_SINGLE, THREAD_SERIALIZED))?;
+    // Some models start threads that race for work if they may, and replay cannot follow those. Off, since others cannot
+    // run without; set it if such a model halts at a failure. See journal/thread-multiple.md.
+    let is_withheld =
+        std::env::var_os("REGROW_NO_THREAD_MULTIPLE").is_some_and(|it| !it.is_empty() && it != "0");
+    start(required.clamp(THREAD_SINGLE, if is_withheld { THREAD_SERIALIZED } else { THREAD_MULTIPLE }))?;
+    // Many programs never look at what they were given.
     if required > THREAD_SERIALIZED {
-        EntryLock::enable();
+        regrow_rank::threads::allow_multiple();
     }
     // The one way to fail is a null pointer, which MPICH allows here.
     query_thread(provided).or(Ok(()))

@@ -5,8 +5,8 @@ use std::cell::RefCell;
 /// A variable that the thread inside MPI may use. Not thread-local, as threads may take turns.
 pub struct Global<T>(RefCell<T>);
 
-// SAFETY: the library offers at most MPI_THREAD_SERIALIZED, so the program lets one thread in at a time
-// and orders their turns. If it asked for more, `EntryLock` does.
+// SAFETY: up to MPI_THREAD_SERIALIZED the program lets one thread in at a time and orders their turns. Above it,
+// `regrow_rank::threads::enter` does. Others come in only while that thread waits, which no `visit` does.
 unsafe impl<T> Sync for Global<T> {}
 
 impl<T> Global<T> {

@@ -13,7 +13,6 @@ mod attribute;
 mod collective;
 mod comm;
 mod datatype;
-mod entry_lock;
 mod environment;
 mod error;
 mod exports;

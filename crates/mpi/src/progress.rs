@@ -7,6 +7,9 @@
 //!
 //! Recorded choices cost a round trip before the next send. With nothing in the background, which is the
 //! usual case, waiting records none.
+//!
+//! Under `MPI_THREAD_MULTIPLE` other threads come in during any wait. They may take steps in the background too, so the
+//! wait then ends with nothing, and is made anew.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -39,9 +42,9 @@ impl<T> Task<T> {
 /// Waits for `request` and uses it up, from inside an operation.
 pub async fn completion(request: Request) -> Status {
     let mut announced = false;
-    poll_fn(|_| match std::mem::replace(&mut announced, true) {
-        true => Poll::Ready(regrow_rank::wait(request)),
-        false => {
+    poll_fn(|_| match std::mem::replace(&mut announced, true).then(|| regrow_rank::wait(request)).flatten() {
+        Some(status) => Poll::Ready(status),
+        None => {
             AWAITED.with(|awaited| *awaited = Some(request));
             Poll::Pending
         }
@@ -83,6 +86,7 @@ fn resume(mut rest: Pin<Box<dyn Future<Output = ()>>>) {
 
 fn advance(index: usize) {
     resume(BACKGROUND.with(|background| background.remove(index)).rest);
+    regrow_rank::threads::rouse(None);
 }
 
 #[inline]
@@ -102,21 +106,42 @@ fn serve_background_until(request: Request) {
 /// Waits for `request` and uses it up.
 #[inline]
 pub fn wait(request: Request) -> Status {
-    serve_background_until(request);
+    loop {
+        if let Some(status) = try_wait(request) {
+            return status;
+        }
+    }
+}
+
+/// The same, or `None` after a step in the background, or when other threads have been in.
+#[inline]
+pub fn try_wait(request: Request) -> Option<Status> {
+    if !is_idle() {
+        wait_any(&[request])?;
+    }
     regrow_rank::wait(request)
 }
 
 /// The index of a target that may now be waited for, or `None` after a step in the background.
 /// There must be a target or something in the background.
 pub fn wait_any(targets: &[Request]) -> Option<usize> {
-    let choose = |requests: &[Request]| if requests.len() == 1 { 0 } else { regrow_rank::wait_any(requests) };
+    choose_by(targets, |requests| if requests.len() == 1 { Some(0) } else { regrow_rank::wait_any(requests) })
+}
+
+/// The same for a caller that another thread may satisfy too, which then [rouses](regrow_rank::threads::rouse) it.
+pub fn wait_any_or_thread(targets: &[Request]) -> Option<usize> {
+    choose_by(targets, regrow_rank::wait_any)
+}
+
+#[inline]
+fn choose_by(targets: &[Request], choose: impl Fn(&[Request]) -> Option<usize>) -> Option<usize> {
     if is_idle() {
-        return Some(choose(targets));
+        return choose(targets);
     }
     let mut requests = background_requests();
     let in_background = requests.len();
     requests.extend(targets);
-    let chosen = choose(&requests);
+    let chosen = choose(&requests)?;
     if chosen < in_background {
         advance(chosen);
     }
@@ -126,19 +151,19 @@ pub fn wait_any(targets: &[Request]) -> Option<usize> {
 /// Like [`wait_any`], but for one or more targets. Empty after a step in the background.
 pub fn wait_some(targets: &[Request]) -> Vec<usize> {
     if is_idle() && targets.len() > 1 {
-        return regrow_rank::wait_some(targets);
+        return regrow_rank::wait_some(targets).unwrap_or_default();
     }
     wait_any(targets).into_iter().collect()
 }
 
 pub fn probe(pattern: Pattern) -> Status {
-    while !is_idle() {
+    loop {
         match regrow_rank::probe_or_wait_any(pattern, &background_requests()) {
-            Ok(status) => return status,
-            Err(index) => advance(index),
+            Some(Ok(status)) => return status,
+            Some(Err(index)) => advance(index),
+            None => {}
         }
     }
-    regrow_rank::probe(pattern)
 }
 
 /// Takes every background step that needs no waiting. Calls that test begin with this.

@@ -22,6 +22,7 @@ mod runtime;
 mod solo;
 mod stack;
 mod start;
+pub mod threads;
 
 pub use abort::abort;
 pub use call_name::name_call;
@@ -30,14 +31,15 @@ pub use program_buffer::Scattered;
 pub use regrow_interpose::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, ONE_SIDED, OneSided, Pattern, Payload, Request, Status};
 pub use runtime::{Server, end_call};
-pub use stack::{allow_trampolines, apart, wipe_for_callback};
+pub use stack::{allow_trampolines, apart, apart_for_call, wipe_for_callback};
 
 use program_buffer::{Outgoing, ProgramBuffer};
 use regrow_interpose::Patience;
+use regrow_interpose::entries::{self, Purpose};
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_shm::Record;
-use runtime::{Runtime, through_interruptions, try_with, with};
+use runtime::{Runtime, through_interruptions, try_with, until_other_threads, with};
 
 regrow_snapshot::interpose_locks!();
 
@@ -103,9 +105,15 @@ pub fn seconds(may_be_watchdog: bool) -> f64 {
     }
     let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };
     let mut wait = regrow_interpose::Wait::default();
+    let mut entry = None;
     loop {
-        let mut recorded = None;
-        try_with(patience, |runtime| recorded = Some(runtime.time(&mut wait)));
+        let (mut recorded, is_shared) = (None, entries::is_shared());
+        if is_shared && entry.is_none() {
+            entry = apart_for_call(|| entries::enter(Purpose::Reading));
+        }
+        try_with(patience, |runtime| {
+            recorded = Some((is_shared == entries::is_shared()).then(|| runtime.time(&mut wait)).flatten())
+        });
         match recorded {
             None => return unrecorded_seconds(),
             Some(None) => wait.nap(),
@@ -156,45 +164,44 @@ pub unsafe fn receive_scattered(pattern: Pattern, memory: *const dyn Scattered) 
 }
 
 /// Waits for a request and uses it up. Returns at once if another call has reported it complete.
-pub fn wait(request: Request) -> Status {
+///
+/// This and the other waits give `None` if other threads have been in the library meanwhile.
+pub fn wait(request: Request) -> Option<Status> {
     let query = Query { requests: &[request], how_many: HowMany::One, probe: None, blocking: true };
-    through_interruptions(|runtime| runtime.wait(&query, |engine, link| engine.poll_wait(link, request))).0
+    until_other_threads(|runtime| runtime.wait(&query, |engine, link| engine.poll_wait(link, request)))
+        .map(|it| it.0)
 }
 
-/// The index of a complete request. `requests` must not be empty.
-pub fn wait_any(requests: &[Request]) -> usize {
-    ask(requests, HowMany::One, None, true).index().expect("a wait does not miss")
+/// The index of a complete request. With no `requests` it waits only for another thread.
+pub fn wait_any(requests: &[Request]) -> Option<usize> {
+    await_answer(requests, HowMany::One, None)?.index()
 }
 
 /// The indices of one or more complete requests, ascending. `requests` must not be empty.
-pub fn wait_some(requests: &[Request]) -> Vec<usize> {
-    ask(requests, HowMany::Several, None, true).indices()
+pub fn wait_some(requests: &[Request]) -> Option<Vec<usize>> {
+    await_answer(requests, HowMany::Several, None).map(|it| it.indices())
 }
 
 pub fn test_any(requests: &[Request]) -> Option<usize> {
-    ask(requests, HowMany::One, None, false).index()
+    ask(requests, HowMany::One, None).index()
 }
 
 pub fn test_some(requests: &[Request]) -> Vec<usize> {
-    ask(requests, HowMany::Several, None, false).indices()
+    ask(requests, HowMany::Several, None).indices()
 }
 
 pub fn test_all(requests: &[Request]) -> bool {
-    ask(requests, HowMany::All, None, false) == Answer::All
-}
-
-pub fn probe(pattern: Pattern) -> Status {
-    ask(&[], HowMany::One, Some(pattern), true).probed().expect("a probe does not miss")
+    ask(requests, HowMany::All, None) == Answer::All
 }
 
 pub fn try_probe(pattern: Pattern) -> Option<Status> {
-    ask(&[], HowMany::One, Some(pattern), false).probed()
+    ask(&[], HowMany::One, Some(pattern)).probed()
 }
 
 /// Waits until a request completes (`Err(index)`) or a message can be probed (`Ok(status)`).
-pub fn probe_or_wait_any(pattern: Pattern, requests: &[Request]) -> Result<Status, usize> {
-    let answer = ask(requests, HowMany::One, Some(pattern), true);
-    answer.probed().ok_or_else(|| answer.index().expect("a wait does not miss"))
+pub fn probe_or_wait_any(pattern: Pattern, requests: &[Request]) -> Option<Result<Status, usize>> {
+    let answer = await_answer(requests, HowMany::One, Some(pattern))?;
+    Some(answer.probed().ok_or_else(|| answer.index().expect("a wait does not miss")))
 }
 
 /// Lets these ranks send messages in the context [`ONE_SIDED`]. `server` gets them inside any later wait or poll.
@@ -222,6 +229,10 @@ pub fn forget(request: Request) {
     with(|runtime| runtime.forget(request));
 }
 
-fn ask(requests: &[Request], how_many: HowMany, probe: Option<Pattern>, blocking: bool) -> Answer {
-    through_interruptions(|runtime| runtime.ask(Query { requests, how_many, probe, blocking }))
+fn ask(requests: &[Request], how_many: HowMany, probe: Option<Pattern>) -> Answer {
+    through_interruptions(|runtime| runtime.ask(Query { requests, how_many, probe, blocking: false }))
+}
+
+fn await_answer(requests: &[Request], how_many: HowMany, probe: Option<Pattern>) -> Option<Answer> {
+    until_other_threads(|runtime| runtime.ask(Query { requests, how_many, probe, blocking: true }))
 }

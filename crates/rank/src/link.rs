@@ -40,6 +40,11 @@ impl Link {
     pub fn wait(&mut self, capture_from: Duration, is_wanted: fn() -> bool) -> bool {
         match self {
             Link::Daemon(daemon) => daemon.wait_unless(capture_from, is_wanted),
+            // Another thread may.
+            Link::Alone { .. } if crate::threads::may_be_several() => {
+                let _ = rustix::thread::nanosleep(&crate::owner_lock::NAP.try_into().expect("it is short"));
+                false
+            }
             Link::Alone { .. } => die("the only rank is waiting for a message that nobody can send"),
         }
     }

@@ -1,24 +1,14 @@
 //! A lock that knows which thread has it, survives a restore, and never calls the C library.
 
+pub use regrow_interpose::has_had_threads;
 use regrow_interpose::thread;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-unsafe extern "C" {
-    /// Nonzero until the process first starts a thread.
-    static __libc_single_threaded: u8;
-}
-
 /// A thread that waits for another offers its core this many times, and then naps between tries.
 pub const EAGER_TRIES: u64 = 1000;
 pub const NAP: Duration = Duration::from_micros(50);
-
-#[inline]
-pub fn has_had_threads() -> bool {
-    // SAFETY: only the one thread that exists ever changes it.
-    unsafe { __libc_single_threaded == 0 }
-}
 
 pub struct OwnerLock(AtomicUsize);
 

@@ -3,10 +3,11 @@
 mod arrival;
 mod interruption;
 mod service;
+mod sleepers;
 mod threads;
 mod user_signals;
 
-pub use interruption::through_interruptions;
+pub use interruption::{through_interruptions, until_other_threads};
 pub use service::Server;
 
 use crate::checkpoint::{Checkpointer, Returned};
@@ -17,7 +18,7 @@ use crate::owner_lock::{OwnerLock, Taken};
 use crate::program_buffer::{Outgoing, ProgramBuffer};
 use crate::recorder::Recorder;
 use interruption::Interrupted;
-use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread, thread_notes};
+use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, entries, thread, thread_notes};
 use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
@@ -62,6 +63,7 @@ pub struct Runtime {
     hold_out: HoldOut,
     signals: Deliveries,
     service: Service,
+    sleepers: Vec<sleepers::Sleeper>,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -155,8 +157,7 @@ fn start_in(empty: &mut Option<Runtime>) -> &mut Runtime {
 fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
     crate::stack::apart(|| {
         if crate::owner_lock::has_had_threads() {
-            regrow_interpose::note_call_among_threads();
-            runtime.report_threads();
+            runtime.attend_to_threads();
         }
         let result = action(runtime);
         runtime.report_handlers();
@@ -233,6 +234,7 @@ impl Runtime {
             hold_out: HoldOut::default(),
             signals: Deliveries::default(),
             service: Service::default(),
+            sleepers: Vec::new(),
             pid: own_pid(),
         }
     }
@@ -296,6 +298,10 @@ impl Runtime {
         self.is_provisional = false;
     }
 
+    pub fn has_daemon(&mut self) -> bool {
+        self.link.daemon().is_some()
+    }
+
     pub fn appnum(&mut self) -> u32 {
         self.link.daemon().map_or(0, |daemon| daemon.setup().appnum)
     }
@@ -344,7 +350,13 @@ impl Runtime {
         // Replay may have ended since this call began.
         self.report_threads();
         let mut sending = self.engine.start_send(address, payload, synchronous);
-        self.drive(Stay::Send, None, |_| None, |engine, link| engine.poll_send(link, &mut sending, payload));
+        self.drive(
+            Stay::Send,
+            None,
+            None,
+            |_| None,
+            |engine, link| engine.poll_send(link, &mut sending, payload),
+        );
         // Replay may end in a visit, and what follows that must not get ahead of this message.
         while self.replays_threads() && self.repeat_visit(Stay::Send) {}
         if self.link.daemon().is_some_and(|daemon| daemon.will_linger()) {
@@ -402,6 +414,7 @@ impl Runtime {
         if let Some(daemon) = self.link.daemon().filter(|_| self.misses_in_a_row > EAGER_POLLS) {
             // What it polls for has to come through a daemon, which may need this core.
             daemon.offer_core(regrow_shm::clock());
+            self.slow_idle_polls();
         }
         Ok(answer)
     }
@@ -464,7 +477,7 @@ impl Runtime {
         &mut self,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
-        self.call_unless(None, |_| None, poll)
+        self.call_unless(None, None, |_| None, poll)
     }
 
     /// The same for a wait or a poll of the program's, which a signal or one-sided messages can interrupt.
@@ -476,6 +489,7 @@ impl Runtime {
         let server = self.service.server;
         self.call_unless(
             Some(query),
+            query.blocking.then_some(Err),
             |runtime| runtime.signal_in_wait().map(Err),
             |engine, link| {
                 let ended = engine.poll_or_serve(link, query.blocking, &mut poll)?;
@@ -487,6 +501,7 @@ impl Runtime {
     fn call_unless<T>(
         &mut self,
         query: Option<&Query>,
+        stepped_aside: Option<fn(Interrupted) -> T>,
         end_early: impl Fn(&mut Runtime) -> Option<T>,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
@@ -494,7 +509,7 @@ impl Runtime {
         self.await_turns();
         self.attend_to_files();
         self.engine.begin();
-        let result = self.drive(Stay::Call, query, end_early, poll);
+        let result = self.drive(Stay::Call, query, stepped_aside, end_early, poll);
         self.check_mappings(true);
         result
     }
@@ -503,14 +518,21 @@ impl Runtime {
         &mut self,
         stay: Stay,
         query: Option<&Query>,
+        stepped_aside: Option<fn(Interrupted) -> T>,
         end_early: impl Fn(&mut Runtime) -> Option<T>,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
         let mut kept_since = None;
         loop {
             self.checkpoint_if_due();
-            if stay == Stay::Call && self.replays_threads() && self.repeat_visit(stay) {
-                continue;
+            if stay == Stay::Call && self.replays_threads() {
+                if self.repeat_visit(stay) {
+                    continue;
+                } else if let Some((query, end)) =
+                    query.zip(stepped_aside).filter(|_| self.stepped_aside_here())
+                {
+                    return end(self.step_aside(query));
+                }
             }
             if let Some(result) = end_early(self) {
                 return result;
@@ -526,7 +548,15 @@ impl Runtime {
                     self.host_guest(stay, &mut kept_since)
                 }
                 Err(Stall::Pending) => {
+                    if let Some((query, end)) = query.zip(stepped_aside).filter(|_| self.must_step_aside()) {
+                        return end(self.step_aside(query));
+                    }
                     let is_wanted = match self.may_host(stay) {
+                        true if stepped_aside.is_some() => || {
+                            guest::is_waiting()
+                                || regrow_interpose::has_handler_news()
+                                || entries::is_wanted()
+                        },
                         true => || guest::is_waiting() || regrow_interpose::has_handler_news(),
                         false => regrow_interpose::has_handler_news,
                     };

@@ -14,6 +14,16 @@ pub fn thread() -> usize {
 }
 
 #[inline]
+pub fn has_had_threads() -> bool {
+    unsafe extern "C" {
+        /// Nonzero until the process first starts a thread.
+        static __libc_single_threaded: u8;
+    }
+    // SAFETY: only the one thread that exists ever changes it.
+    unsafe { __libc_single_threaded == 0 }
+}
+
+#[inline]
 pub fn real_pid() -> i32 {
     rustix::process::getpid().as_raw_nonzero().get()
 }

@@ -155,7 +155,7 @@ int main(int argc, char **argv) {
     CHECK(!flag);
     MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
     rank = rank_in(WORLD), size = size_of(WORLD);
-    CHECK(provided == (is_regrow() ? MPI_THREAD_SERIALIZED : MPI_THREAD_MULTIPLE));
+    CHECK(provided == MPI_THREAD_MULTIPLE);
     double began = MPI_Wtime();
     MPI_Get_processor_name(name, &length);
     CHECK(length > 0 && length == (int)strlen(name));

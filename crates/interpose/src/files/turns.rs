@@ -6,10 +6,13 @@
 //!
 //! While turns are short, the main thread's file calls begin them too. So a task may be replayed by another thread than ran it.
 //!
+//! Once several threads have called MPI, there are no more turns: all these calls keep the order of [`entries`].
+//!
 //! A thread that waits in vain goes on. Its call is then compared with the receipts like any other. Replay has no peers to
 //! wait for, so a thread may be early by as long as the first run took. No wait is in vain before that time has passed too.
 
 use crate::Session;
+use crate::order::entries::{self, Hooks, Purpose};
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::{end_of_long_sleep, is_in_region, python};
@@ -18,6 +21,7 @@ use regrow_shm::clock;
 use regrow_snapshot::running_time;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{real_pid, sleep};
+use regrow_sys::role;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -135,6 +139,8 @@ pub enum Ask<'a> {
     Descriptor(std::os::fd::RawFd),
     Randomness,
     Mapping,
+    /// The first call to MPI by a second thread.
+    Mpi,
 }
 
 impl Ask<'_> {
@@ -144,6 +150,7 @@ impl Ask<'_> {
             Ask::Descriptor(fd) => fd as u32,
             Ask::Randomness => u32::MAX,
             Ask::Mapping => u32::MAX - 1,
+            Ask::Mpi => u32::MAX - 2,
         }
     }
 }
@@ -198,7 +205,14 @@ pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T>
 
 /// Likewise [`threads::enter_under_limits`].
 pub fn enter_under_limits<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    let enter = || enter_when(Patience::Endless, |session, wait| session.take_turn(asked, wait), action);
+    let enter = || {
+        enter_when(
+            Some(Purpose::Call),
+            Patience::Endless,
+            |session, wait| session.take_turn(asked, wait),
+            action,
+        )
+    };
     if threads::is_recorded_thread() {
         return enter();
     }
@@ -212,6 +226,7 @@ pub fn enter_under_limits<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T)
 /// [`threads::enter`] for any other call that has a receipt.
 pub fn enter_for<T>(step: Step, patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     enter_when(
+        Some(if step == Step::Call { Purpose::Call } else { Purpose::Reading }),
         patience,
         |session, wait| session.may_take(step, wait),
         |session| {
@@ -221,17 +236,42 @@ pub fn enter_for<T>(step: Step, patience: Patience, action: impl FnOnce(&mut Ses
     )
 }
 
+/// `wake_holder` ends the sleep of a thread that waits in MPI.
+pub fn enable_entries(wake_holder: fn()) {
+    entries::enable(Hooks { wake_holder, beside_others: |wait| python::beside_other_threads(wait) });
+}
+
+/// Call before any thread but the main one enters MPI. For the first to do so, that is the last turn.
+#[inline]
+pub fn share_entries() {
+    #[cold]
+    fn share() {
+        let take_turn = |session: &mut Session, wait: &mut Wait| session.take_turn(Ask::Mpi, wait);
+        enter_when(None, Patience::Endless, take_turn, |_| entries::share()).unwrap_or_else(entries::share)
+    }
+    if !threads::is_recorded_thread() && !entries::is_shared() {
+        share();
+    }
+}
+
 #[inline]
 fn enter_when<T>(
+    purpose: Option<Purpose>,
     mut patience: Patience,
     is_due: impl Fn(&mut Session, &mut Wait) -> bool,
     action: impl FnOnce(&mut Session) -> T,
 ) -> Option<T> {
     let (mut action, mut wait) = (Some(action), Wait::default());
+    let mut entry = None;
     loop {
-        let ended = ENDED.load(SeqCst);
+        let (ended, is_shared) = (ENDED.load(SeqCst), entries::is_shared());
+        if is_shared && entry.is_none() && role::is_rank() && !threads::lookups::is_under_way() {
+            entry = purpose.and_then(entries::enter);
+        }
         match threads::enter_under_limits(patience, |it| {
-            action.take_if(|_| is_due(it, &mut wait)).map(|action| action(it))
+            action
+                .take_if(|_| is_shared == entries::is_shared() && is_due(it, &mut wait))
+                .map(|action| action(it))
         }) {
             Some(None) => wait.nap(),
             // A slow file call must not cost the main thread a receipt.
@@ -314,6 +354,9 @@ impl Session<'_> {
 
     /// False if this thread has to wait.
     fn take_turn(&mut self, asked: Ask, wait: &mut Wait) -> bool {
+        if entries::is_shared() {
+            return true;
+        }
         let (call, turns) = (self.latest_call(), &self.outside.files.turns);
         let after = if turns.since.0 == call { turns.since.1 } else { 0 };
         if wait.stand.is_some() {

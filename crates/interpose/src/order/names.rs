@@ -7,8 +7,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-/// It says which of its parent's threads this is. The main thread's is zero.
+/// It says which of its parent's threads this is.
 pub type Name = u32;
+
+pub const MAIN: Name = 0;
 
 /// By the address of each one's control block, which the C library uses again.
 static GIVEN: Mutex<BTreeMap<usize, Name>> = Mutex::new(BTreeMap::new());
@@ -20,7 +22,7 @@ thread_local! {
 
 /// Call within [`notes::apart`](super::notes::apart).
 pub fn own() -> Name {
-    let name = OWN.get().or_else(|| is_recorded_thread().then_some(0)).unwrap_or_else(|| {
+    let name = OWN.get().or_else(|| is_recorded_thread().then_some(MAIN)).unwrap_or_else(|| {
         let given = super::notes::lock(&GIVEN).get(&thread()).copied();
         given.unwrap_or((thread() >> 12) as Name)
     });

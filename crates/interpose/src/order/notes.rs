@@ -6,7 +6,7 @@
 //! A note that is missing only leaves a thread to itself, as if there were none. The digests then judge its replay.
 
 pub use super::sums::take_warning;
-use super::{draws, sums, timers, uses};
+use super::{draws, entries, sums, timers, uses};
 use crate::threads::is_inside;
 use regrow_protocol::receipt::Receipt;
 use regrow_sys::process::sleep;
@@ -33,6 +33,7 @@ pub(super) enum Note {
     Values(Vec<draws::Note>),
     LetGo(sums::Note),
     Timers(timers::Note),
+    Entries(entries::Note),
 }
 
 /// Bounds what notes cost a program that would make millions. Each checkpoint renews it.
@@ -65,13 +66,18 @@ impl Budget {
 
 /// Runs `action`, unless this is no rank, or a signal handler that has interrupted Regrow.
 pub(super) fn apart<T>(action: impl FnOnce() -> T) -> Option<T> {
-    let key = *BUSY.get().filter(|_| role::is_open() && !is_inside())?;
+    (BUSY.get().is_some() && role::is_open() && !is_inside()).then(|| apart_in_any_job(action))
+}
+
+/// The same for what has to be done with protection off too, and within the runtime.
+pub(super) fn apart_in_any_job<T>(action: impl FnOnce() -> T) -> T {
+    let Some(&key) = BUSY.get() else { return action() };
     // SAFETY: the key exists, and its value is never followed.
     let set = |value| unsafe { libc::pthread_setspecific(key, value) };
     set(std::ptr::dangling());
     let result = action();
     set(std::ptr::null());
-    Some(result)
+    result
 }
 
 /// Call as the process starts. The first keys need no allocation.
@@ -132,7 +138,7 @@ pub fn has_news() -> bool {
 pub fn take_news() -> Vec<Vec<u8>> {
     HAS_NEWS.store(false, SeqCst);
     let notes = uses::take_notes().into_iter().chain(draws::take_notes());
-    let notes = notes.chain(sums::take_notes()).chain(timers::take_notes());
+    let notes = notes.chain(sums::take_notes()).chain(timers::take_notes()).chain(entries::take_notes());
     notes.map(|note| postcard::to_stdvec(&note).expect("a Vec has room")).collect()
 }
 
@@ -165,6 +171,7 @@ pub fn inherit(receipts: &[u8]) {
             Ok(Note::Values(notes)) => draws::inherit(notes),
             Ok(Note::LetGo(note)) => sums::inherit(note),
             Ok(Note::Timers(note)) => timers::inherit(note),
+            Ok(Note::Entries(note)) => entries::inherit(note),
             Err(_) => {}
         }
     }

@@ -119,8 +119,6 @@ unsafe extern "C" {
     static stdout: *mut libc::FILE;
     fn ftrylockfile(stream: *mut libc::FILE) -> i32;
     fn funlockfile(stream: *mut libc::FILE);
-    /// Nonzero until the process first starts a thread.
-    static __libc_single_threaded: u8;
 }
 
 impl Object {
@@ -156,8 +154,7 @@ impl Object {
         let word = |address: usize, at| (address != 0).then(|| unsafe { *(address as *const i32).add(at) });
         let is_file = |&fd: &i32| fd >= 0 && IS_UNORDERED.get().is_some_and(|is_unordered| !is_unordered(fd));
         match self {
-            // SAFETY: only the one thread that exists ever changes it.
-            _ if unsafe { __libc_single_threaded != 0 } => None,
+            _ if !regrow_sys::process::has_had_threads() => None,
             Object::Fixed(shared) => Some(shared),
             Object::Section(argument) => Some(Shared::Section(arguments[argument])),
             Object::Stream(_) | Object::Stdout => {

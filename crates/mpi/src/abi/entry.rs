@@ -1,7 +1,6 @@
 //! What every entry point does around its implementation.
 
 use crate::constants::{ERR_ARG, ERR_OTHER, SUCCESS};
-use crate::entry_lock::EntryLock;
 use crate::environment::{self, Phase};
 use crate::error::{self, Owner, Result, ensure};
 
@@ -25,8 +24,8 @@ pub fn anytime<const EXCLUSIVE: bool>(
     implementation: impl FnOnce() -> Result<()>,
     on_failure: impl FnOnce(),
 ) -> i32 {
-    regrow_rank::apart(|| {
-        let _lock = if EXCLUSIVE { EntryLock::take() } else { None };
+    regrow_rank::apart_for_call(|| {
+        let _lock = if EXCLUSIVE { regrow_rank::threads::enter() } else { None };
         if EXCLUSIVE {
             regrow_rank::name_call(name);
         }

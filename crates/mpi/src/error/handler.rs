@@ -6,7 +6,6 @@ use std::rc::Rc;
 use super::{Result, codes, end_job, ensure};
 use crate::abi::{Callback, Closure, Slot, Word};
 use crate::constants::*;
-use crate::entry_lock::EntryLock;
 use crate::handle::{Handle, KIND, Object, object};
 
 /// C++'s way in: the kind of object, its handle, the code, and the program's function.
@@ -62,7 +61,7 @@ impl Errhandler {
             Self::Program { function, proxy } => (function, proxy.get()),
             Self::Closure(Closure { function, state, .. }) => {
                 // SAFETY: it is not null, and takes these by value. A handle that is an int is the first half of a wide one.
-                EntryLock::without(|| unsafe {
+                regrow_rank::threads::outside(|| unsafe {
                     function.function::<unsafe extern "C" fn(i64, i32, i64)>()(object.into(), code, *state)
                 });
                 // As for a proxy, below.
@@ -77,7 +76,7 @@ impl Errhandler {
         // Wide enough for C's MPI_File. Read as an int, it gives any other handle on a little-endian machine.
         let mut object = i64::from(object);
         // SAFETY: a handler takes a handle and a code by reference in every language, and is not null.
-        EntryLock::without(|| unsafe {
+        regrow_rank::threads::outside(|| unsafe {
             match proxy {
                 Some(proxy) => proxy(kind_for_proxy, &mut object, &mut code, function.address()),
                 None => function.function::<unsafe extern "C" fn(*mut i64, *mut i32, ...)>()(

@@ -62,7 +62,13 @@ impl Receiving {
 
     #[inline(always)]
     pub fn wait(self) -> Outcome {
-        let (matched, capacity) = (progress::wait(self.request()), self.incoming.capacity);
+        let matched = progress::wait(self.request());
+        self.finish(matched)
+    }
+
+    #[inline(always)]
+    pub fn finish(self, matched: regrow_rank::Status) -> Outcome {
+        let capacity = self.incoming.capacity;
         let status = super::status(&self.comm, matched);
         let mismatch = self.incoming.mismatch(status.bytes);
         super::to_self::note_received(matched.source);

@@ -37,5 +37,6 @@ fn await_acknowledgements(own: u32) {
     regrow_rank::send(Address { to: own, context, tag: 0 }, &[]);
     let pattern = Pattern { source: Some(own), context, tag: Some(0) };
     // SAFETY: nothing is written to a buffer of no bytes.
-    regrow_rank::wait(unsafe { regrow_rank::receive(pattern, std::ptr::dangling_mut(), 0) });
+    let echo = unsafe { regrow_rank::receive(pattern, std::ptr::dangling_mut(), 0) };
+    while regrow_rank::wait(echo).is_none() {}
 }

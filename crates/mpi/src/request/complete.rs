@@ -7,6 +7,8 @@
 
 use std::cmp::Reverse;
 
+use regrow_rank::threads;
+
 use super::state::Stage;
 use super::{NULL, Outcome, Request, State, age, generalized, is_sent, remove, take_state, with};
 use crate::abi::{Handles, Ints, Out, Section, Slot, Statuses};
@@ -39,7 +41,7 @@ fn finish(requests: &Handles<Request>, index: usize) -> Result<Outcome> {
     }
     let state = take_state(handle)?;
     let was_active = !matches!(state, State::Inactive);
-    let outcome = state.wait();
+    let outcome = if threads::is_multiple() { wait_among_threads(handle, state)? } else { state.wait() };
     let persistent = with(handle, |request| {
         request.sections.iter_mut().filter(|_| was_active).for_each(Section::copy_out);
         request.start.is_some()
@@ -49,6 +51,27 @@ fn finish(requests: &Handles<Request>, index: usize) -> Result<Outcome> {
         requests.set(index, NULL)?;
     }
     Ok(outcome)
+}
+
+/// Another thread may cancel or complete the request meanwhile.
+#[inline(never)]
+fn wait_among_threads(handle: Handle<Request>, state: State) -> Result<Outcome> {
+    let show = |state| with(handle, |request| request.state = state);
+    match state {
+        State::Receiving(receiving) => {
+            show(State::Awaited(receiving.request()))?;
+            let matched = progress::wait(receiving.request());
+            show(State::Inactive).map(|()| receiving.finish(matched))
+        }
+        State::Generalized(generalized) if threads::may_be_several() => {
+            show(State::Generalized(generalized.clone()))?;
+            while !generalized.is_complete() {
+                progress::wait_any_or_thread(&[]);
+            }
+            show(State::Inactive).map(|()| generalized.finish())
+        }
+        state => Ok(state.wait()),
+    }
 }
 
 /// Finishes every one of `chosen`, even if some fail. The statuses are in the order of `chosen`.
@@ -190,10 +213,13 @@ impl Survey {
         ask: impl Fn(&[regrow_rank::Request]) -> I,
     ) -> Result<Option<&[usize]>> {
         while self.take_fairly(count, requests, wanted)? {
-            if self.complete.len() + self.pending.len() + self.in_background == 0 {
+            if self.with_program > 0 && threads::may_be_several() {
+                self.choose(progress::wait_any_or_thread);
+            } else if self.complete.len() + self.pending.len() + self.in_background == 0 {
                 return Err(generalized::never_completes());
+            } else {
+                self.choose(&ask);
             }
-            self.choose(&ask);
             if !self.complete.is_empty() {
                 return Ok(Some(self.chosen()));
             }

@@ -115,6 +115,7 @@ pub fn grequest_complete(handle: Handle<Request>) -> Result<()> {
         _ => bail!(ERR_REQUEST, "The request did not come from MPI_Grequest_start."),
     })??;
     generalized.complete.set(true);
+    regrow_rank::threads::rouse(None);
     if !generalized.abandoned.get() {
         return Ok(());
     }

@@ -161,6 +161,7 @@ pub fn cancel(request: Slot<Request>) -> Result<()> {
     }
     let targets = with(handle, |request| match &request.state {
         State::Receiving(receiving) => (Some(receiving.request()), None),
+        State::Awaited(receive) => (Some(*receive), None),
         State::Generalized(generalized) => (None, Some(generalized.clone())),
         _ => (None, None),
     })?;

@@ -16,6 +16,8 @@ pub enum State {
     Inactive,
     Done(Outcome),
     Receiving(Receiving),
+    /// A receive that a thread is waiting for, and that another may cancel.
+    Awaited(regrow_rank::Request),
     /// A synchronous send.
     Sending(regrow_rank::Request),
     /// A one-sided operation that has a result.
@@ -64,7 +66,7 @@ impl State {
             Self::Inactive => Stage::Idle,
             Self::Done(_) => Stage::Complete,
             Self::Receiving(receiving) => Stage::Pending(receiving.request()),
-            Self::Sending(request) => Stage::Pending(*request),
+            Self::Awaited(request) | Self::Sending(request) => Stage::Pending(*request),
             Self::Fetching(answer) => answer.pending().map_or(Stage::Complete, Stage::Pending),
             Self::Working(task) => match task.take_outcome() {
                 Some(result) => {
@@ -93,7 +95,7 @@ impl State {
                 Outcome::of(Status::EMPTY)
             }
             Self::Fetching(answer) => Outcome { status: Status::EMPTY, error: answer.finish().err() },
-            Self::Inactive | Self::Working(_) => Outcome::of(Status::EMPTY),
+            Self::Inactive | Self::Awaited(_) | Self::Working(_) => Outcome::of(Status::EMPTY),
         }
     }
 
@@ -109,7 +111,7 @@ impl State {
             // MPI forbids freeing a collective in progress. It may still write to the copies, so they stay.
             Self::Working(_) => std::mem::forget(sections),
             // Its epoch finishes an answer.
-            Self::Inactive | Self::Done(_) | Self::Fetching(_) => {}
+            Self::Inactive | Self::Awaited(_) | Self::Done(_) | Self::Fetching(_) => {}
         }
         Ok(())
     }

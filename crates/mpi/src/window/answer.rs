@@ -64,8 +64,13 @@ impl Answer {
 
     /// Waits for it, unless that has been done, and gives the program its result.
     pub fn finish(&self) -> Result<()> {
-        let Some(request) = self.pending.take() else { return Ok(()) };
-        let status = progress::wait(request);
+        let status = loop {
+            let Some(request) = self.pending.get() else { return Ok(()) };
+            if let Some(status) = progress::try_wait(request) {
+                break status;
+            }
+        };
+        regrow_rank::threads::rouse(self.pending.take());
         if let Some(Room { result, aside, section, .. }) = self.room.take() {
             result.unpack(&aside[..aside.len().min(status.len as usize)]);
             section.into_iter().for_each(|mut section| section.copy_out());

@@ -32,6 +32,8 @@ pub struct Passive {
 struct Target {
     /// False under `MPI_MODE_NOCHECK`, where it is not told.
     is_locked: bool,
+    /// Whether a thread is waiting for the lock. Another must too.
+    is_acquiring: bool,
     /// Whether no answer will show that it has applied the latest operation.
     is_unconfirmed: bool,
     answers: VecDeque<Rc<Answer>>,
@@ -69,7 +71,8 @@ fn ask(win: &Win, target: usize, order: Order) {
 
 /// Waits for all that these targets owe, or serves others if that is nothing.
 fn collect(win: &Win, targets: &[usize]) -> Result<()> {
-    let owed = |&target: &usize| with_target(win, target, |target| std::mem::take(&mut target.answers));
+    // They stay listed, for a thread that flushes meanwhile.
+    let owed = |&target: &usize| with_target(win, target, |target| target.answers.clone());
     let answers = Vec::from_iter(targets.iter().flat_map(owed).filter(|answer| answer.pending().is_some()));
     if answers.is_empty() {
         service::look(win);
@@ -78,13 +81,15 @@ fn collect(win: &Win, targets: &[usize]) -> Result<()> {
 }
 
 fn acquire(win: &Win, target: usize, lock: Option<Lock>) -> Result<()> {
-    with_target(win, target, |target| target.is_locked = lock.is_some());
+    with_target(win, target, |target| (target.is_locked, target.is_acquiring) = (lock.is_some(), true));
     match lock {
         Some(lock) if target != win.comm.rank => ask(win, target, Order::Lock(lock)),
         Some(lock) if !service::lock(win, target, lock) => drop(expect(win, target, None)),
         _ => {}
     }
-    collect(win, &[target])
+    let outcome = collect(win, &[target]);
+    with_target(win, target, |target| target.is_acquiring = false);
+    outcome
 }
 
 fn flush(win: &Win, targets: &[usize]) -> Result<()> {
@@ -114,6 +119,8 @@ pub(super) fn begin(
     let put_off = win.passive.borrow().all.filter(|_| !win.passive.borrow().targets.contains_key(&target));
     if let Some(lock @ Some(_)) = put_off {
         acquire(win, target, lock)?;
+    } else if win.passive.borrow().targets.get(&target).is_some_and(|it| it.is_acquiring) {
+        collect(win, &[target])?;
     }
     if target == win.comm.rank {
         let mut packed = Scratch::zeroed(operand.size());

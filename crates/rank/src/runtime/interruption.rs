@@ -9,6 +9,8 @@ pub enum Interrupted {
     /// The program is to be given this signal.
     Signal(i32),
     OneSided(Server, Vec<OneSided>),
+    /// Another thread wants to enter MPI.
+    ForThread,
 }
 
 /// Repeats a wait or a poll until nothing has interrupted it.
@@ -22,6 +24,23 @@ pub fn through_interruptions<T>(mut call: impl FnMut(&mut Runtime) -> Result<T, 
     }
 }
 
+/// The same, but `None` once other threads have been in MPI. They may have used up the wait's requests.
+#[inline]
+pub fn until_other_threads<T>(mut call: impl FnMut(&mut Runtime) -> Result<T, Interrupted>) -> Option<T> {
+    loop {
+        match with(&mut call) {
+            Ok(result) => return Some(result),
+            Err(interrupted) => {
+                let is_for_thread = matches!(interrupted, Interrupted::ForThread);
+                interrupted.handle();
+                if is_for_thread {
+                    return None;
+                }
+            }
+        }
+    }
+}
+
 impl Interrupted {
     /// Call outside the runtime. A signal's handler has run when this returns, unless the signal is blocked.
     #[cold]
@@ -30,6 +49,7 @@ impl Interrupted {
             // SAFETY: the program's own handler is all that runs.
             Interrupted::Signal(signal) => _ = unsafe { libc::raise(signal) },
             Interrupted::OneSided(server, messages) => server(messages),
+            Interrupted::ForThread => super::sleepers::sleep(),
         }
     }
 }

@@ -5,7 +5,7 @@ use super::Runtime;
 use crate::guest;
 use crate::owner_lock::{NAP, has_had_threads};
 use crate::recorder::finish_recall;
-use regrow_interpose::{Step, Wait, thread_notes};
+use regrow_interpose::{Step, Wait, entries, thread_notes};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::{Record, clock};
@@ -38,6 +38,17 @@ impl Runtime {
             }
             thread_notes::take_news().into_iter().for_each(|it| self.engine.note_threads(&mut self.link, it));
         }
+    }
+
+    /// Call as the runtime is entered in a process that has had threads.
+    pub(super) fn attend_to_threads(&mut self) {
+        regrow_interpose::note_call_among_threads();
+        // An entry beyond the record needs its receipt before it sends. Those that are left are of deliveries.
+        if thread_notes::has_news() && self.engine.is_replaying_receipts() && entries::has_unreported() {
+            self.prepare_look();
+        }
+        self.report_threads();
+        self.rouse_answered();
     }
 
     /// Returns when the file calls that came before this call have been replayed.

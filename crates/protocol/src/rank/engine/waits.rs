@@ -21,6 +21,20 @@ impl<B: Buffer> Engine<B> {
         if (1..=Need::MOST).contains(&needs.len()) { needs } else { vec![Need::ANY] }
     }
 
+    /// Whether a wait for any of these would come further than when it was last pending.
+    pub fn may_answer(&mut self, requests: &[Request], probe: Option<Pattern>) -> bool {
+        let is_held_up =
+            |probe: Pattern| self.throttled.iter().any(|&it| probe.source.is_none_or(|source| source == it));
+        requests.iter().any(|&request| self.mailbox.requests.is_complete(request))
+            || probe.is_some_and(is_held_up)
+            || probe.is_some_and(|probe| self.mailbox.probe(probe).is_some())
+    }
+
+    /// Like [`note`](Self::note), for a wait that its driver ends early.
+    pub fn note_end_of_wait(&mut self, port: &mut impl Port, outcome: Outcome) {
+        self.note_for(POLL, port, Some(outcome));
+    }
+
     /// Waits for a request, and uses it up.
     pub fn poll_wait(
         &mut self,

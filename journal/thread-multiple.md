@@ -1,0 +1,41 @@
+# `MPI_THREAD_MULTIPLE`
+
+## The problem
+
+A program that asked for it was given less, and one lock round each call. A thread that waited kept the lock, so a Python program with two threads in MPI hung with no word.
+
+## The rule
+
+The rank still makes one sequence of calls. One thread is in the library at a time, and the order of entries is a note (`interpose/src/order/entries.rs`).
+
+- **Nothing is noted until a second thread calls MPI.** mpi4py asks for this level whatever the script does. That first call is a [turn](threads-beside-mpi.md), so replay finds its place among the main thread's calls and files.
+- **From then on every entry is noted,** and so are file calls and recorded readings of clocks. The note is a carried receipt before the entry can send.
+- **A wait steps aside** if another thread wants to enter. That has a receipt of its own, like a signal's, and is not done between the last receipt and new ground.
+- **Whoever waits takes in everyone's messages,** and steps aside when a sleeper's has come. The sleeper then makes its own wait anew.
+- **Checkpoints need nothing new.** The holder captures, and the others are parked wherever they are, each on a stack of the library's.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which entries to note | All, once MPI is shared | Only a change of thread. After the last receipt the same thread would have to go on until it had plainly finished, which only a time limit can tell |
+| How a waiter serves sleepers | It looks at their requests, unrecorded, and the order of entries is the record | A recorded choice among all threads' requests. Each wait would lose its forecast, and a probe or a generalized request would need a form of its own |
+| When recording begins | At a second thread's first call | When the program starts a thread. Models with OpenMP or a writer thread would pay, and a pool's tasks could no longer swap threads |
+| A thread that does not come | Halt after 30 s of an idle process or 300 s of a busy one, beyond four times its first absence | To go on in any order, as other orders do. The answer to a poll or a reading would go to the wrong thread, and no digest need show it |
+| Who enters next | The first to have asked | Whoever is quickest. A thread that polls could keep a sleeper out for ever |
+| The program's mutexes | Not recorded | Every lock of every library would be a note |
+
+A thread that spins on `MPI_Test` would make a million notes a second. After 1,024 misses in a row it rests for 50 µs after each, unless it has worked for 20 µs since the last.
+
+## Cost
+
+Instructions for an `MPI_Irecv`, an `MPI_Isend` and an `MPI_Waitall` in a job of one with one thread, counted by single steps, in builds by `make dev`:
+
+| Level | Before | After |
+|---|--:|--:|
+| `MPI_THREAD_SINGLE` | 4,382 | 4,390 |
+| `MPI_THREAD_MULTIPLE` | 4,623 | 4,602 |
+
+## What went wrong
+
+The main thread's entries from before the first note were at first awaited with no limit, since nothing said how long it had stayed away. A replay that a mutex had reordered hung. The first note now has the age of the process.
