@@ -47,6 +47,13 @@ const OTHER_SHARED: [i64; 6] =
 /// Those whose clients ask the server for a file's times, or hold a lock that keeps others from changing them.
 const SHARED_WITH_TRUE_TIMES: [i64; 5] = [libc::NFS_SUPER_MAGIC, LUSTRE, CEPH, GFS2, libc::OCFS2_SUPER_MAGIC];
 
+/// Whether a client gives a file's true length with no sync first. Lustre and Ceph ask whoever may be writing, GPFS holds a
+/// token for it, and ramfs has no other client.
+pub fn has_true_sizes(system: i64) -> bool {
+    const RAMFS: i64 = 0x8584_58f6;
+    [LUSTRE, GPFS, CEPH, RAMFS].contains(&system)
+}
+
 /// A kind that is neither this nor an own disk, such as FUSE, may be either.
 pub fn is_shared(system: i64) -> bool {
     SHARED_WITH_HANDLES.contains(&system) || OTHER_SHARED.contains(&system)

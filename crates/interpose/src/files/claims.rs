@@ -17,6 +17,7 @@ use regrow_sys::paths::{join, parent};
 use regrow_sys::process::sleep;
 use regrow_sys::{Syscall, borrow};
 pub use regrow_undo::frames::{frame, frames};
+use regrow_undo::identity::{has_true_sizes, is_own_disk, system_of};
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -161,6 +162,8 @@ pub struct Log {
     part_began: Duration,
     /// Whether the directory is on a file server, which has only what is synced.
     pub(super) is_remote: bool,
+    /// Whether that server's clients know the clock's length without a sync.
+    pub(super) has_true_sizes: bool,
     pub(super) ticks: super::ticks::Ticks,
     /// Which file is at each of [`fd::CLAIMS`]. `None` while those are not this log's to use.
     kept: Option<[Option<Kept>; 2]>,
@@ -189,9 +192,11 @@ impl Log {
     /// Lets others see that this rank has started, and shares the directory with them.
     pub fn begin(&mut self, incarnation: u32) -> Result<()> {
         (self.incarnation, self.part, self.part_began, self.ticks.latest) = (incarnation, 0, clock(), None);
-        (self.is_remote, self.has_ended_any, self.process) = (true, false, None);
+        (self.is_remote, self.has_true_sizes, self.has_ended_any, self.process) = (true, false, false, None);
         let file = self.open(self.own_part(0).as_bytes(), OFlags::APPEND)?;
-        self.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
+        let system = system_of(file.as_fd());
+        self.is_remote = !system.is_ok_and(is_own_disk);
+        self.has_true_sizes = system.is_ok_and(has_true_sizes);
         Ok(())
     }
 
@@ -288,6 +293,7 @@ impl Log {
     /// This process has just been restored, perhaps on another machine.
     pub fn forget_machine(&mut self) {
         (self.kept, self.is_remote, self.is_shared, self.next_look) = (None, true, false, Duration::ZERO);
+        self.has_true_sizes = false;
     }
 
     /// A descriptor that has failed may be stale, so only the error of a new one counts. `action` may thus run twice.

@@ -87,7 +87,12 @@ impl Log {
         let tick = self.with_file(Kept::Clock, |log, file| {
             // A reading from a descriptor that cannot advance the clock must not be carried over to one that can.
             rustix::io::write(file, &[])?;
-            true_size_where(file, log.is_remote)
+            let tick = true_size_where(file, log.is_remote && !log.has_true_sizes)?;
+            // A neighbour may have yet to sync its advance, and a time that has been read must not be lost with the machine.
+            if log.is_remote && log.ticks.latest != Some(tick) {
+                rustix::fs::fdatasync(file)?;
+            }
+            Ok(tick)
         })?;
         Ok(self.ticks.set(tick))
     }
