@@ -201,7 +201,7 @@ impl Session<'_> {
         let is_pattern = is_in_run && repeating(read) == read.len() && (is_short || read.len() >= 512);
         if !is_pattern
             && !read.is_empty()
-            && files.rewritten_blocks.find(inode, start, read.len()) == Some(read)
+            && files.rewritten_blocks.has(inode, start, read)
         {
             return Some((Source::Block(xxh3_64(read)), 0, false));
         }
@@ -237,8 +237,8 @@ impl Session<'_> {
         let bytes = match answer.source {
             Source::Receipt => return,
             Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
-            Source::Block(digest) => match self.outside.files.rewritten_blocks.find(inode, start, len) {
-                Some(held) if xxh3_64(held) == digest => return buffer[..len].copy_from_slice(held),
+            Source::Block(digest) => match self.outside.files.rewritten_blocks.fill(inode, start, &mut buffer[..len]) {
+                true if xxh3_64(&buffer[..len]) == digest => return,
                 _ => self.halt_for_other_bytes(fd),
             },
             Source::Pattern(pattern) => pattern.into_iter().cycle().take(len + answer.ahead).collect(),

@@ -1,50 +1,64 @@
-//! Classic netCDF reads its header and its last block again for each record, and on a file server those are a MiB each.
-//! So a rank holds the latest blocks that it has read of files which it writes, and applies its writes to them.
+//! Classic netCDF reads its header and its last block again for each record, and moves all its data for each new variable.
+//! So a rank holds the pages that it has lately read of files which it writes, and applies its writes to them.
 //!
-//! Replay comes to the same blocks. They need not be what the file holds, since a receipt refers to one only if the read found that.
+//! Replay comes to the same pages. They need not be what the file holds, since a receipt refers to them only if the read found that.
 
 use super::table::Inode;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 const MOST_FILES: usize = 16;
-/// How many are held, and their room in all.
-const MOST_BLOCKS: (usize, usize) = (32, 12 << 20);
+const PAGE: u64 = 4096;
+const MOST_PAGES: usize = (12 << 20) / PAGE as usize;
 
-struct Block {
-    file: Inode,
-    start: u64,
+#[derive(Default)]
+struct Page {
+    /// As far as the last byte that is known.
     bytes: Vec<u8>,
-    /// How much the program asked for, and so how far writes may lengthen it.
-    room: usize,
-}
-
-impl Block {
-    fn at(&self, file: Inode, start: u64, len: usize) -> Option<&[u8]> {
-        self.bytes.get(start.checked_sub(self.start).filter(|_| file == self.file)? as usize..)?.get(..len)
-    }
-
-    fn apply(&mut self, start: u64, bytes: &[u8]) {
-        let (first, end) =
-            (start.max(self.start), (start + bytes.len() as u64).min(self.start + self.room as u64));
-        let at = (first - self.start) as usize;
-        if first < end && at <= self.bytes.len() {
-            let new = &bytes[(first - start) as usize..(end - start) as usize];
-            let (within, beyond) = new.split_at(new.len().min(self.bytes.len() - at));
-            self.bytes[at..][..within.len()].copy_from_slice(within);
-            self.bytes.extend_from_slice(beyond);
-        }
-    }
+    /// The number of the latest read that had room for any of it.
+    read: u64,
 }
 
 #[derive(Default)]
 pub struct RewrittenBlocks {
     written_files: Vec<Inode>,
-    /// The one that was read last is last.
-    all: Vec<Block>,
+    /// By their files and their numbers there.
+    pages: BTreeMap<(Inode, u64), Page>,
+    reads: u64,
+}
+
+fn numbers(start: u64, len: usize) -> Range<u64> {
+    start / PAGE..(start + len as u64).div_ceil(PAGE)
+}
+
+/// Where page `number` and the `len` bytes at `start` overlap: within that page, and within those bytes.
+fn overlap(number: u64, start: u64, len: usize) -> [Range<usize>; 2] {
+    let (first, end) = (start.max(number * PAGE), (start + len as u64).min((number + 1) * PAGE));
+    [number * PAGE, start].map(|base| (first - base) as usize..(end - base) as usize)
 }
 
 impl RewrittenBlocks {
-    pub fn find(&self, file: Inode, start: u64, len: usize) -> Option<&[u8]> {
-        self.all.iter().rev().find_map(|block| block.at(file, start, len))
+    /// The parts of that range, in order. `None` for one that is not held.
+    fn parts(
+        &self,
+        file: Inode,
+        start: u64,
+        len: usize,
+    ) -> impl Iterator<Item = (Option<&[u8]>, Range<usize>)> {
+        numbers(start, len).map(move |number| {
+            let [in_page, in_range] = overlap(number, start, len);
+            (self.pages.get(&(file, number)).and_then(|page| page.bytes.get(in_page)), in_range)
+        })
+    }
+
+    pub fn has(&self, file: Inode, start: u64, bytes: &[u8]) -> bool {
+        self.parts(file, start, bytes.len()).all(|(held, range)| held == Some(&bytes[range]))
+    }
+
+    /// Says whether it had enough to fill `buffer`.
+    pub fn fill(&self, file: Inode, start: u64, buffer: &mut [u8]) -> bool {
+        self.parts(file, start, buffer.len())
+            .all(|(held, range)| held.map(|held| buffer[range].copy_from_slice(held)).is_some())
     }
 
     /// Live and in replay.
@@ -53,23 +67,31 @@ impl RewrittenBlocks {
             self.written_files.truncate(MOST_FILES - 1);
             self.written_files.insert(0, file);
         }
-        self.all.iter_mut().filter(|block| block.file == file).for_each(|block| block.apply(start, bytes));
+        let Range { start: first, end } = numbers(start, bytes.len());
+        for (&(_, number), page) in self.pages.range_mut((file, first)..(file, end)) {
+            let [in_page, in_range] = overlap(number, start, bytes.len());
+            if page.bytes.len() < in_page.end {
+                page.bytes.reserve_exact(PAGE as usize - page.bytes.len());
+                page.bytes.resize(in_page.end, 0);
+            }
+            page.bytes[in_page].copy_from_slice(&bytes[in_range]);
+        }
     }
 
-    /// Likewise. The program had `room` for at least these `bytes`.
+    /// Likewise. The program had `room` for at least these `bytes`, so later writes are held as far as that.
     pub fn note_read(&mut self, file: Inode, start: u64, bytes: &[u8], room: usize) {
         if bytes.is_empty() || !self.written_files.contains(&file) {
             return;
         }
+        self.reads += 1;
+        numbers(start, room)
+            .for_each(|number| self.pages.entry((file, number)).or_default().read = self.reads);
         self.note_write(file, start, bytes);
-        match self.all.iter().rposition(|block| block.at(file, start, bytes.len()).is_some()) {
-            Some(index) => self.all[index..].rotate_left(1),
-            None => self.all.push(Block { file, start, bytes: bytes.to_vec(), room }),
-        }
-        while self.all.len() > MOST_BLOCKS.0
-            || self.all.iter().map(|it| it.room).sum::<usize>() > MOST_BLOCKS.1
-        {
-            self.all.remove(0);
+        if self.pages.len() > MOST_PAGES {
+            // A quarter goes at once, so that few reads pay for the search.
+            let mut reads = Vec::from_iter(self.pages.values().map(|page| page.read));
+            let (_, &mut last, _) = reads.select_nth_unstable(self.pages.len() - MOST_PAGES * 3 / 4);
+            self.pages.retain(|_, page| page.read > last);
         }
     }
 }
@@ -81,29 +103,43 @@ mod tests {
     const FILE: Inode = (1, 1);
 
     #[test]
-    fn a_block_follows_the_writes_to_its_file_as_far_as_its_room_and_never_across_a_gap() {
-        let mut blocks = RewrittenBlocks::default();
+    fn a_block_follows_the_writes_to_its_file_as_far_as_the_pages_of_its_room() {
+        let (mut blocks, start) = (RewrittenBlocks::default(), PAGE - 2);
         blocks.note_write(FILE, 0, b"-");
-        blocks.note_read(FILE, 10, b"aaaa", 8);
-        for (start, bytes) in [(8, "bbb"), (15, "c"), (13, "dd")] {
-            blocks.note_write(FILE, start, bytes.as_bytes());
-        }
-        blocks.note_write((2, 2), 10, b"other");
-        assert_eq!([5, 6].map(|len| blocks.find(FILE, 10, len)), [Some(&b"baadd"[..]), None]);
-        blocks.note_write(FILE, 15, b"eeeee");
-        assert_eq!([4, 5].map(|len| blocks.find(FILE, 14, len)), [Some(&b"deee"[..]), None]);
+        blocks.note_read(FILE, start, b"aaaa", 8);
+        blocks.note_write(FILE, start - 2, b"bbb");
+        blocks.note_write(FILE, start + 3, b"dd");
+        blocks.note_write((2, 2), start, b"other");
+        let mut held = [0; 5];
+        assert!(
+            blocks.fill(FILE, start, &mut held)
+                && &held == b"baadd"
+                && !blocks.fill(FILE, start, &mut [0; 6])
+        );
+        assert_eq!([b"baadd", b"baaad"].map(|it| blocks.has(FILE, start, it)), [true, false]);
+        blocks.note_write(FILE, 2 * PAGE - 2, b"eee");
+        assert_eq!([&b"ee"[..], b"eee"].map(|it| blocks.has(FILE, 2 * PAGE - 2, it)), [true, false]);
     }
 
     #[test]
     fn no_input_is_held_and_a_header_that_is_read_again_outlasts_the_other_blocks() {
         let mut blocks = RewrittenBlocks::default();
         blocks.note_read(FILE, 0, b"input", 8);
-        assert!(blocks.all.is_empty());
+        assert!(blocks.pages.is_empty());
         blocks.note_write(FILE, 0, b"-");
         for record in 1..100 {
             blocks.note_read(FILE, 0, b"header", 1 << 20);
             blocks.note_read(FILE, record << 21, b"tail", 2 << 20);
-            assert!(blocks.find(FILE, 0, 6).is_some() && blocks.all.len() <= 6);
+            assert!(blocks.has(FILE, 0, b"header") && blocks.pages.len() <= MOST_PAGES);
         }
+    }
+
+    #[test]
+    fn a_file_that_is_moved_in_small_blocks_is_held_whole() {
+        let (mut blocks, starts) = (RewrittenBlocks::default(), (0..1000).map(|block| block << 13));
+        blocks.note_write(FILE, 0, b"-");
+        starts.clone().rev().for_each(|start| blocks.note_read(FILE, start, &[1; 8192], 8192));
+        blocks.note_write(FILE, 0, &vec![2; 1000 << 13]);
+        assert!(starts.into_iter().all(|start| blocks.has(FILE, start, &[2; 8192])));
     }
 }
