@@ -81,6 +81,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         Op::Request { fd, request: FIONREAD } => with_file(fd, |session| session.use_descriptor(call)),
         // A file is no terminal.
         Op::Request { request, .. } if request >> 8 & 0xff == b'T'.into() => Some(failure(ENOTTY)),
+        Op::Request { .. } if let Some(call) = super::striping::as_attribute(call) => on_descriptor(call),
         Op::Request { .. } => refuse("`ioctl` on a file", Errno::NOTTY),
         Op::Control { command: F_SETLEASE | F_NOTIFY, .. } => {
             refuse("`F_SETLEASE` and `F_NOTIFY`", Errno::INVAL)

@@ -66,6 +66,7 @@ pub mod semaphores;
 pub mod sockets;
 mod stand_ins;
 pub mod stdin;
+mod striping;
 mod sync;
 mod table;
 mod threshold;

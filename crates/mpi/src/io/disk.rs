@@ -16,8 +16,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use super::striping::Layout;
 use crate::constants::*;
 use crate::error::{Error, Result};
+use crate::info::Info;
 
 /// MPICH takes these before a colon, in either case, to name a kind of file system. Here the file itself says which it is on.
 const FILE_SYSTEMS: [&str; 8] = ["ufs", "nfs", "lustre", "gpfs", "panfs", "xfs", "pvfs2", "beegfs"];
@@ -35,6 +37,13 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// Opens it for the first rank, which gives a new file the layout that `hints` ask for.
+    pub fn create(name: &Path, mode: i32, hints: &Info) -> Result<Self> {
+        let layout = Layout::of(hints).filter(|_| mode & MODE_CREATE != 0);
+        let is_made = layout.is_some_and(|layout| layout.create(path_in(name)));
+        Self::open(name, if is_made { mode & !MODE_EXCL } else { mode })
+    }
+
     /// `mode` is MPI's. `MPI_MODE_APPEND` only places the pointers, so it is not `O_APPEND`.
     pub fn open(name: &Path, mode: i32) -> Result<Self> {
         let (path, has) = (path_in(name), |flag| mode & flag != 0);

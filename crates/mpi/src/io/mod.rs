@@ -12,6 +12,7 @@ pub mod open;
 pub mod pointer;
 pub mod settings;
 mod shared_pointer;
+mod striping;
 mod tiling;
 mod transfer;
 mod two_phase;

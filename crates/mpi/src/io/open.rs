@@ -49,7 +49,7 @@ pub fn file_open(
     let hints = together(&comm, check_mode(mode, &comm).and_then(|()| Info::hints(hints)))?;
 
     // One rank creates the file, or all the others would find that it exists.
-    let first = together(&comm, (comm.rank == 0).then(|| Disk::open(&name, mode)).transpose())?;
+    let first = together(&comm, (comm.rank == 0).then(|| Disk::create(&name, mode, &hints)).transpose())?;
     let disk = together(&comm, first.map_or_else(|| Disk::open(&name, mode & !MODE_CREATE), Ok))?;
     let start = match mode & MODE_APPEND {
         0 => 0,
