@@ -125,3 +125,22 @@ fn a_file_that_the_rank_has_written_is_not_taken_for_a_copy_of_its_old_self() {
     job.kill_rank(0).tell("stop");
     job.assert_halts(&["/input", "deleted or replaced"]);
 }
+
+#[test]
+fn a_resume_names_the_inputs_that_others_have_edited_since_the_ranks_read_them() {
+    let home = tempfile::tempdir().unwrap();
+    let paths = ["counter", "pointer", "early", "late", "staged"].map(|name| home.path().join(name));
+    paths.iter().for_each(|path| fs::write(path, "1").unwrap());
+    let names = paths.each_ref().map(|path| path.canonicalize().unwrap().display().to_string());
+    let mut job = Job::run("-n 1 --machines 5", &Program::new("settings.c", &names.join(" ")));
+    job.wait_for_line("awaiting stop");
+    fs::write(&paths[2], "3").unwrap();
+    job.stop_with_archive();
+    fs::write(&paths[3], "").unwrap();
+    fs::remove_file(&paths[4]).and_then(|()| fs::write(&paths[4], "1")).unwrap();
+    let words = format!("regrow: {}, {} have changed since the ranks read them", names[3], names[2]);
+    let (code, stderr) = job.command("resume job --check");
+    assert!(code == 0 && stderr.contains(&words), "{stderr}");
+    job.resume("").wait_for_recovery();
+    assert!(job.stop().stderr.contains(&words));
+}

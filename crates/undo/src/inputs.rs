@@ -37,7 +37,7 @@ pub struct Input {
     pub version: (u64, i64, u32),
     /// The time of change, which nobody can set back.
     pub changed: (i64, u32),
-    digest: Option<u128>,
+    pub(crate) digest: Option<u128>,
 }
 
 /// What a rank needs of a regular file that it had at a capture.

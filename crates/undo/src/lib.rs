@@ -13,6 +13,7 @@
 //! | `outage` | tells the errors of a file server that may pass, and waits them out |
 //! | `own_disks` | lists the changes on disks that only one computer has, which no record can take back |
 //! | `inputs` | knows the files that the job only reads by their contents |
+//! | `edits` | finds the small inputs that have been edited since ranks read them |
 //! | `locks` | tries the locks that ranks held at an archive, and takes Regrow's own |
 //! | `unsynced` | lists what must be synced on own disks before an archive or the job's end |
 //! | `fence` | puts a copy in the place of a file on NFS that a lost machine could still change, as the job ends |
@@ -33,6 +34,7 @@ mod attributes;
 mod common_logs;
 pub mod copies;
 pub mod directory;
+pub mod edits;
 mod error;
 pub mod fence;
 pub mod frames;

@@ -618,6 +618,7 @@ impl Session<'_> {
     /// The change must have been announced in a receipt that is saved, so that a successor will end it.
     pub(super) fn claim(&mut self, stage: Stage, claims: Vec<Claim>, outcome: Option<(Key, Vec<u8>)>) {
         self.in_job_directory(|log| log.append(stage, &claims, outcome.clone()));
+        self.outside.files.inputs.note_change(|_, file| claims.iter().any(|claim| claim.key == file));
     }
 
     /// The result of the latest change that was announced, if an earlier incarnation lived to write that down.

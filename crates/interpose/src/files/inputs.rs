@@ -3,8 +3,8 @@
 
 use super::attach::BRIEF;
 use super::claims::{Action, Claim, Key};
-use super::file_times::FileTime;
-use super::inventory::with_lists;
+use super::file_times::{FileTime, calendar};
+use super::inventory::{counts, with_lists};
 use super::location::{THOROUGH, open_path, reopen};
 use super::table::{Found, Kind, State, Version};
 use crate::Session;
@@ -13,6 +13,7 @@ use regrow_shm::clock;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, parent};
 use regrow_sys::{Role, borrow};
+use regrow_undo::edits;
 use regrow_undo::identity::is_hidden;
 use regrow_undo::inputs::{Input, SMALL};
 use regrow_undo::own_disks::Lists;
@@ -31,6 +32,8 @@ const MOST_AT_OPENING: u64 = 64 << 20;
 const LEARNING: Duration = Duration::from_millis(500);
 /// To forget files only costs time.
 const MOST_REMEMBERED: usize = 4096;
+/// How many of its small inputs a rank lists, so that a resume can tell of [`edits`] to them. Settings are read early.
+const MOST_LISTED: usize = 64;
 
 #[derive(Default)]
 pub struct Inputs {
@@ -38,6 +41,19 @@ pub struct Inputs {
     opened: BTreeMap<Key, Version>,
     /// Those of which the job directory has every digest.
     learnt: BTreeSet<Input>,
+    /// By their paths. `None` for one that has been changed.
+    listed: BTreeMap<Vec<u8>, Option<(Key, Input)>>,
+}
+
+impl Inputs {
+    /// The rank has changed the files that `is_meant`, by their paths and keys. A resume is not to take that for an edit.
+    pub(super) fn note_change(&mut self, is_meant: impl Fn(&[u8], Key) -> bool) {
+        for (path, listed) in &mut self.listed {
+            if listed.take_if(|(key, _)| is_meant(path, *key)).is_some() {
+                edits::note_changing(&job(), path);
+            }
+        }
+    }
 }
 
 fn job() -> PathBuf {
@@ -61,6 +77,26 @@ impl Session<'_> {
                 && *opened.entry(found.at.key()).or_insert(found.version) == found.version
         {
             self.renew_input(file, found);
+            self.list_small_input(found);
+        }
+    }
+
+    fn list_small_input(&mut self, found: &Found) {
+        let Some(input) = found.input.filter(|it| it.version.0 <= SMALL) else { return };
+        let (files, path) = (&mut self.outside.files, &found.at.path);
+        let is_news = match files.inputs.listed.get(path) {
+            Some(listed) => listed.is_some_and(|(_, listed)| !listed.is_same_version(&input)),
+            // Python's own modules would fill the list, and the resuming computer may have another file on its own disk.
+            None => {
+                files.inputs.listed.len() < MOST_LISTED
+                    && counts(path)
+                    && !path.windows(11).any(|part| part == b"/lib/python")
+                    && !(files.own_disk.spans_hosts && found.at.host.is_some())
+            }
+        };
+        if is_news {
+            files.inputs.listed.insert(path.clone(), Some((found.at.key(), input)));
+            edits::note_read(&job(), path, &input, calendar(), || super::require_own_directory().is_ok());
         }
     }
 

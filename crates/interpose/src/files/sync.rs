@@ -70,6 +70,7 @@ impl Session<'_> {
     /// The name `path` has been made or removed.
     pub(super) fn note_changed(&mut self, path: &[u8]) {
         self.note_if_in_system(path);
+        self.outside.files.inputs.note_change(|input, _| input == path);
         self.put_off(parent(path).to_vec());
     }
 

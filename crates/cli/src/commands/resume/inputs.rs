@@ -1,11 +1,12 @@
-//! Whether the files that the ranks had open or mapped at an archive are still there, and their locks free.
+//! Whether the files that the ranks had open or mapped at an archive are still there, and their locks free, and whether
+//! those that they had read have been edited.
 
 use super::choice::Choice;
 use super::files::Files;
 use crate::contact::address;
 use crate::words::{Result, refusal, say};
 use regrow_job::JobDir;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// As long as a rank would wait for it.
 pub const LOCKS_FREED_WITHIN: Duration = Duration::from_secs(300);
@@ -24,6 +25,23 @@ pub fn finding(job: &JobDir, files: &Files, choice: &Choice) -> Result<Option<St
             path.display()
         )
     }))
+}
+
+pub fn tell_of_edits(job: &JobDir, choice: &Choice) {
+    const MOST_NAMED: usize = 3;
+    let archived = UNIX_EPOCH + Duration::from_millis(choice.index.archived.unix_ms + 1);
+    let edited = regrow_undo::edits::edited(job.path(), job.description().created, archived);
+    let names =
+        Vec::from_iter(edited.iter().take(MOST_NAMED).map(|path| path.display().to_string())).join(", ");
+    let subject = match edited.len() {
+        0 => return,
+        1 => format!("{names} has changed since the ranks read it"),
+        2..=MOST_NAMED => format!("{names} have changed since the ranks read them"),
+        all => format!("{names} and {} more have changed since the ranks read them", all - MOST_NAMED),
+    };
+    say(format_args!(
+        "{subject}. That has no effect unless the program reads its input again, since a resume does not start it anew"
+    ));
 }
 
 /// Only for a job that was stopped. Otherwise its own ranks may still have them, until they learn of the next leg.

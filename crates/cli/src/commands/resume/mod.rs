@@ -96,6 +96,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     clear_up(&last, &job);
     job.mark_ready()?;
     drop(lease);
+    inputs::tell_of_edits(&job, &choice);
     say(format_args!("going on from the archive of {}", when(&choice.index.archived)));
     if options.no_start {
         return Ok(0);
@@ -180,6 +181,7 @@ fn check(options: &ResumeOptions) -> Result<i32> {
             if is_from_stop(&survey, &choice) {
                 inputs::await_locks(&job, &files, Duration::from_secs(1))?;
             }
+            inputs::tell_of_edits(&job, &choice);
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)
         }
