@@ -12,13 +12,19 @@ check() {
     local command
     for command in 'files '{true,fprintf,fgets,netcdf-3,netcdf-4} records "files '/usr/bin/python3 -B -c import\ package.lib.all'"; do
         [[ $command != *python* ]] || make_package
-        calls m0 >/tmp/before
         # The job directory is elsewhere, so that its requests are not counted.
-        on m0 "rm -rf /var/tmp/job; regrow run -n 1 --machines 3 -k 2 $patient --job /var/tmp/job -- $command"
-        calls m0 | awk -v name="$command" 'NR == FNR { before[$1] = $2; next }
-            $2 > before[$1] { all += $2 - before[$1]; kinds = kinds " " $1 "=" $2 - before[$1] }
-            END { print name ": " all + 0 kinds }' /tmp/before - >>/out/counts
+        count "$command" "rm -rf /var/tmp/job; regrow run -n 1 --machines 3 -k 2 $patient --job /var/tmp/job -- $command"
+        [[ $command != *@(true|netcdf|python)* ]] || count "$command, under MPICH with syncs" "rm -f netcdf-?; SYNC=1 $command"
     done
+}
+
+# count NAME LINE
+count() {
+    calls m0 >/tmp/before
+    on m0 "$2"
+    calls m0 | awk -v name="$1" 'NR == FNR { before[$1] = $2; next }
+        $2 > before[$1] { all += $2 - before[$1]; kinds = kinds " " $1 "=" $2 - before[$1] }
+        END { print name ": " all + 0 kinds }' /tmp/before - >>/out/counts
 }
 
 make_package() {

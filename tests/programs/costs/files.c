@@ -1,9 +1,12 @@
-/* usage: files HOW. Writes or reads 4 MiB in one of the usual ways. Any other argument is a command to run. */
+/* usage: files HOW. Writes or reads 4 MiB in one of the usual ways. Any other argument is a command to run.
+ * With SYNC in the environment, a netCDF file is stored after each record. */
+#include <fcntl.h>
 #include <mpi.h>
 #include <netcdf.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { RECORDS = 64, VALUES = 8192 };
 
@@ -13,8 +16,11 @@ static int write_netcdf(const char *name, int format) {
     int error = nc_create(name, format, &file) || nc_def_dim(file, "time", NC_UNLIMITED, &dimensions[0]) ||
                 nc_def_dim(file, "x", VALUES, &dimensions[1]) || nc_def_var(file, "h", NC_DOUBLE, 2, dimensions, &variable) ||
                 nc_enddef(file);
-    for (size_t record = 0; record < RECORDS; record++)
+    int stored = getenv("SYNC") ? open(name, O_RDONLY) : -1;
+    for (size_t record = 0; record < RECORDS; record++) {
         error = error || nc_put_vara_double(file, variable, (size_t[]){record, 0}, (size_t[]){1, VALUES}, values);
+        if (stored >= 0) error = error || nc_sync(file) || fsync(stored);
+    }
     return error || nc_close(file);
 }
 
