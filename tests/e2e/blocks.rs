@@ -54,6 +54,15 @@ fn a_block_that_is_read_back_for_each_record_is_replayed_without_the_loggers() {
 }
 
 #[test]
+fn data_that_is_moved_within_its_file_is_replayed_without_the_loggers() {
+    let mut job = start(NEVER, "move");
+    job.kill_machines(&["m1", "m2"]).wait_for_recovery();
+    let outcome = job.stop();
+    outcome.assert_passed();
+    assert_loggers_had_little(&outcome);
+}
+
+#[test]
 fn a_run_of_writes_to_a_locked_file_goes_on_at_its_place_if_the_job_is_stopped_during_its_replay() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("blocks.c", "locked"));
     job.wait_for_warning("has written").tell("slow").kill_rank(0).wait_for_recovery();

@@ -1,6 +1,6 @@
 /* Files that are read and written a block at a time. Each way checks itself, and goes on until there is a file `stop`.
  *
- * usage: blocks count|header|input|answer|stray|own|locked */
+ * usage: blocks count|header|move|input|answer|stray|own|locked */
 #include "testing.h"
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -49,6 +49,24 @@ static void header(long round) {
     }
     close(file);
     usleep(20000);
+}
+
+/* Like netCDF as its header grows, it moves all its data up by a word, from the end. Rank 1 has more than a rank holds, and rank 2
+ * has less than is read ahead. */
+static void move(long round) {
+    long first = rank == 1 ? 1 << 20 : 0, blocks = rank == 1 ? 3400 : rank == 2 ? 200 : 0;
+    int file = open(name, O_RDWR | O_CREAT, 0666);
+    for (long pass = rank == 2 ? 3 * round : round; pass < (rank == 2 ? 3 : 1) * (round + 1); pass++)
+        for (long index = blocks - 1; index >= 0; index--) {
+            long at = first + index * BYTES + 8 * pass;
+            REQUIRE(!pass || pread(file, block, BYTES, at - 8) == BYTES, "block %ld has the wrong length", index);
+            for (int word = 0; word < WORDS; word++) {
+                REQUIRE(!pass || block[word] == value(1, index, word), "block %ld is wrong in pass %ld", index, pass);
+                block[word] = value(1, index, word);
+            }
+            REQUIRE(pwrite(file, block, BYTES, at) == BYTES, "cannot write");
+        }
+    close(file);
 }
 
 /* Each word of `input` is its own index. Rank 0 reads it at once, and the others a block at a time. */
@@ -119,6 +137,7 @@ int main(int argc, char **argv) {
     for (long round = 0; !is_told("stop"); round++) {
         if (!strcmp(way, "count")) count(round);
         else if (!strcmp(way, "header")) header(round);
+        else if (!strcmp(way, "move") && round < 3) move(round);
         else if (!strcmp(way, "answer")) answer(round);
         else if (!strcmp(way, "own") && round < 5) own(round);
         else usleep(2000);

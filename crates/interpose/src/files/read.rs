@@ -31,7 +31,8 @@ enum Source {
     Window,
     /// They are these again and again, like zeroes and the fill values of netCDF.
     Pattern([u8; 8]),
-    Kept(Piece),
+    /// The piece begins so many bytes before them.
+    Kept(Piece, usize),
     /// The rank holds them as it last read or wrote them, and they have this digest.
     Block(u64),
     /// There was no room to keep them, but the file is protected against writing. They have this digest.
@@ -108,8 +109,12 @@ impl Session<'_> {
         };
         let files = &mut self.outside.files;
         let (result, is_cut) = if let Some(Answer { result, is_cut, ahead, is_at_end, source }) = answer {
-            if ahead == 0 && matches!(source, Source::Receipt | Source::Kept(_) | Source::Block(_)) {
-                let read = &buffer[..result.max(0) as usize];
+            let read = &buffer[..result.max(0) as usize];
+            let is_falling =
+                files.windows.of(inode).earlier_start(&(start..start + read.len() as u64)).is_some();
+            if is_falling
+                || ahead == 0 && matches!(source, Source::Receipt | Source::Kept(..) | Source::Block(_))
+            {
                 files.rewritten_blocks.note_read(inode, start, read, buffer.len().min(MOST_READ));
             }
             let end = if is_at_end { u64::MAX } else { start + result.max(0) as u64 + ahead as u64 };
@@ -192,18 +197,24 @@ impl Session<'_> {
         let (inode, is_input) = (files.table[fd].found.shown, files.table[fd].found.kind == Kind::Input);
         let (window, end, is_in_run) =
             (files.windows.of(inode), start + read.len() as u64, files.run.since.is_some());
+        let earlier = window.earlier_start(&(start..end));
         if !read.is_empty() && window.at(start, read.len()) == read {
-            let next = window.at(end, if is_in_run { 2 * AHEAD.0 as usize } else { 0 });
+            let next = window.at(end, if is_in_run && earlier.is_none() { 2 * AHEAD.0 as usize } else { 0 });
             let is_current =
                 !next.is_empty() && with_following(fd, end, &[], end + next.len() as u64).0 == next;
             return Some((Source::Window, if is_current { next.len() } else { 0 }, false));
         }
         let is_pattern = is_in_run && repeating(read) == read.len() && (is_short || read.len() >= 512);
-        if !is_pattern
-            && !read.is_empty()
-            && files.rewritten_blocks.has(inode, start, read)
-        {
+        if !is_pattern && !read.is_empty() && files.rewritten_blocks.has(inode, start, read) {
             return Some((Source::Block(xxh3_64(read)), 0, false));
+        }
+        if let Some(first) = earlier.filter(|_| has_store && !is_pattern && !is_input) {
+            let (mut all, _) = with_following(fd, first, &[], start);
+            let before = Some(all.len()).filter(|&len| len as u64 == start - first)?;
+            all.extend_from_slice(read);
+            let piece = self.keep_read(&all)?;
+            self.outside.files.windows.of(inode).set(first, all);
+            return Some((Source::Kept(piece, before), 0, is_short));
         }
         let wanted = match window.next_end(&(start..end)) {
             _ if is_short => None,
@@ -223,7 +234,7 @@ impl Session<'_> {
         let source = match () {
             _ if is_pattern => Source::Pattern(std::array::from_fn(|at| all.get(at).copied().unwrap_or(0))),
             _ if is_input && !self.may_keep_reads() => Source::File(xxh3_64(all)),
-            _ if has_store && all.len() as u64 >= AHEAD.0 / 2 => Source::Kept(self.keep_read(all)?),
+            _ if has_store && all.len() as u64 >= AHEAD.0 / 2 => Source::Kept(self.keep_read(all)?, 0),
             _ => return None,
         };
         let ahead = all.len() - read.len();
@@ -233,14 +244,17 @@ impl Session<'_> {
 
     fn replay_read(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, answer: &Answer) {
         let (len, inode) = (answer.result.max(0) as usize, self.outside.files.table[fd].found.shown);
-        let _lifted = lift_limits();
+        let before = if let Source::Kept(_, before) = answer.source { before } else { 0 };
+        let (first, _lifted) = (start - before as u64, lift_limits());
         let bytes = match answer.source {
             Source::Receipt => return,
             Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
-            Source::Block(digest) => match self.outside.files.rewritten_blocks.fill(inode, start, &mut buffer[..len]) {
-                true if xxh3_64(&buffer[..len]) == digest => return,
-                _ => self.halt_for_other_bytes(fd),
-            },
+            Source::Block(digest) => {
+                match self.outside.files.rewritten_blocks.fill(inode, start, &mut buffer[..len]) {
+                    true if xxh3_64(&buffer[..len]) == digest => return,
+                    _ => self.halt_for_other_bytes(fd),
+                }
+            }
             Source::Pattern(pattern) => pattern.into_iter().cycle().take(len + answer.ahead).collect(),
             Source::File(digest) => self
                 .read_again(fd, start, len + answer.ahead, |it| xxh3_64(it) == digest)
@@ -251,9 +265,9 @@ impl Session<'_> {
                     show(&self.outside.files.table[fd].found.at.path)
                 ))
                 }),
-            Source::Kept(piece) => self
+            Source::Kept(piece, _) => self
                 .find_kept_read(piece)
-                .or_else(|| self.read_again(fd, start, len + answer.ahead, |it| piece.is(it)))
+                .or_else(|| self.read_again(fd, first, before + len + answer.ahead, |it| piece.is(it)))
                 .unwrap_or_else(|| {
                     let name = self.outside.files.table[fd].name();
                     self.recorder.halt(format!(
@@ -261,9 +275,9 @@ impl Session<'_> {
                     ))
                 }),
         };
-        buffer[..len].copy_from_slice(bytes.get(..len).unwrap_or_else(|| self.stray()));
+        buffer[..len].copy_from_slice(bytes.get(before..before + len).unwrap_or_else(|| self.stray()));
         if !matches!(answer.source, Source::Window) {
-            self.outside.files.windows.of(inode).set(start, bytes);
+            self.outside.files.windows.of(inode).set(first, bytes);
         }
     }
 

@@ -19,6 +19,8 @@ pub struct Window {
     /// The latest read, and how much the file's reads have come to since they last jumped.
     latest: Range<u64>,
     streak: u64,
+    /// How far they have gone backwards since then, as when netCDF moves a file's data to make room in its header.
+    fall: u64,
 }
 
 impl Window {
@@ -36,6 +38,18 @@ impl Window {
         let len = read.end - read.start;
         let goes_on = (self.latest.start + 1..=self.latest.end + 4 * len).contains(&read.start);
         if goes_on { self.streak + len } else { 0 }
+    }
+
+    fn fall_with(&self, read: &Range<u64>) -> u64 {
+        let step =
+            self.latest.start.checked_sub(read.start).filter(|&step| step <= 4 * (read.end - read.start));
+        step.map_or(0, |step| self.fall + step)
+    }
+
+    /// Where a window should start that ends with `read`, if the reads are going backwards.
+    pub fn earlier_start(&self, read: &Range<u64>) -> Option<u64> {
+        let len = (4 * self.fall_with(read)).next_power_of_two().min(AHEAD.1);
+        (len >= AHEAD.0 && read.end - read.start < AHEAD.1 / 2).then(|| read.start.saturating_sub(len))
     }
 
     /// Where a new window for `read` should end, if one is worth it. The ends are round, so that ranks come to have the same.
@@ -77,7 +91,8 @@ impl Windows {
     pub fn note_read(&mut self, file: Inode, read: Range<u64>) {
         self.foreseen.1.start = read.end.max(read.start + 1);
         let window = self.of(file);
-        (window.streak, window.latest) = (window.streak_with(&read), read);
+        (window.streak, window.fall, window.latest) =
+            (window.streak_with(&read), window.fall_with(&read), read);
     }
 
     pub fn note_write(&mut self, file: Inode, end: u64) {
@@ -116,6 +131,17 @@ mod tests {
         assert_eq!([29..40, 30..40].map(|read| windows.foresees(7, &read)), [false, true]);
         windows.note_news();
         assert!(!windows.foresees(7, &(30..40)));
+    }
+
+    #[test]
+    fn reads_that_go_backwards_get_a_window_and_one_that_stays_does_not() {
+        let start_after = |step: u64| {
+            let (mut windows, read) =
+                (Windows::default(), |count: u64| (9 << 20) - count * step..(9 << 20) - count * step + 8192);
+            (0..200).for_each(|count| windows.note_read(FILE, read(count / 2)));
+            windows.of(FILE).earlier_start(&read(100)).map(|start| read(100).start - start)
+        };
+        assert_eq!([8192, 0, 65536].map(start_after), [Some(AHEAD.1), None, None]);
     }
 
     #[test]
