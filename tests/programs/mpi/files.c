@@ -258,6 +258,20 @@ static void names_are_bytes_after_a_prefix_of_either_case(void) {
     if (rank == 0) CHECK(rmdir("c\xf4te") == 0);
 }
 
+/* Regrow makes such a file before it opens it. */
+static void a_striped_file_is_created_only_once(void) {
+    MPI_File file, second;
+    MPI_Info hints;
+    MPI_Info_create(&hints);
+    MPI_Info_set(hints, "striping_factor", "4");
+    FAILS(MPI_ERR_NO_SUCH_FILE, MPI_File_open(WORLD, NAME, MPI_MODE_RDWR, hints, &file));
+    OK(MPI_File_open(WORLD, NAME, FRESH | MPI_MODE_EXCL, hints, &file));
+    FAILS(MPI_ERR_FILE_EXISTS, MPI_File_open(WORLD, NAME, FRESH | MPI_MODE_EXCL, hints, &second));
+    OK(MPI_File_set_size(file, 8));
+    close_everywhere(file);
+    MPI_Info_free(&hints);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     modes_and_errors();
@@ -268,5 +282,6 @@ int main(int argc, char **argv) {
     big_endian();
     a_view_must_rise();
     names_are_bytes_after_a_prefix_of_either_case();
+    a_striped_file_is_created_only_once();
     return pass("files");
 }
