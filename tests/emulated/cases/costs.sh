@@ -10,11 +10,11 @@ prepare() {
 
 check() {
     local command
-    for command in 'files '{true,fprintf,fgets,netcdf-3,netcdf-4} records "files '/usr/bin/python3 -B -c import\ package.lib.all'"; do
+    for command in 'files '{true,fprintf,fgets,netcdf-3,netcdf-3-blocks,netcdf-4} records "files '/usr/bin/python3 -B -c import\ package.lib.all'"; do
         [[ $command != *python* ]] || make_package
         # The job directory is elsewhere, so that its requests are not counted.
         count "$command" "rm -rf /var/tmp/job; regrow run -n 1 --machines 3 -k 2 $patient --job /var/tmp/job -- $command"
-        [[ $command != *@(true|netcdf|python)* ]] || count "$command, under MPICH with syncs" "rm -f netcdf-?; SYNC=1 $command"
+        [[ $command != *@(true|netcdf|python)* ]] || count "$command, under MPICH with syncs" "rm -f netcdf-*; SYNC=1 $command"
     done
 }
 

@@ -10,10 +10,10 @@
 
 enum { RECORDS = 64, VALUES = 8192 };
 
-static int write_netcdf(const char *name, int format) {
+static int write_netcdf(const char *name, int format, size_t block) {
     static double values[VALUES] = {1};
     int file, dimensions[2], variable;
-    int error = nc_create(name, format, &file) || nc_def_dim(file, "time", NC_UNLIMITED, &dimensions[0]) ||
+    int error = nc__create(name, format, 0, &block, &file) || nc_def_dim(file, "time", NC_UNLIMITED, &dimensions[0]) ||
                 nc_def_dim(file, "x", VALUES, &dimensions[1]) || nc_def_var(file, "h", NC_DOUBLE, 2, dimensions, &variable) ||
                 nc_enddef(file);
     int stored = getenv("SYNC") ? open(name, O_RDONLY) : -1;
@@ -25,8 +25,9 @@ static int write_netcdf(const char *name, int format) {
 }
 
 static int run(const char *how) {
-    if (!strcmp(how, "netcdf-3")) return write_netcdf(how, NC_CLOBBER);
-    if (!strcmp(how, "netcdf-4")) return write_netcdf(how, NC_NETCDF4);
+    if (!strcmp(how, "netcdf-3")) return write_netcdf(how, NC_CLOBBER, NC_SIZEHINT_DEFAULT);
+    if (!strcmp(how, "netcdf-3-blocks")) return write_netcdf(how, NC_CLOBBER, 1 << 20);
+    if (!strcmp(how, "netcdf-4")) return write_netcdf(how, NC_NETCDF4, NC_SIZEHINT_DEFAULT);
     if (strcmp(how, "fprintf") && strcmp(how, "fgets")) return system(how);
     int writes = !strcmp(how, "fprintf");
     FILE *file = fopen("text", writes ? "w" : "r");
