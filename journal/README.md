@@ -146,6 +146,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
 | [One rule for NFS](nfs-one-rule.md) | nothing rests in a client's cache |
 | [What the fixes after 0.2.0 cost](cost-of-fixes.md) | checkpoints, files and clocks, timed against the release |
+| [Lustre](lustre.md) | the shared clock is synced only when it has moved, and layouts are set as attributes |
 | [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, and fenced at the end |
 | [Appends on NFS](nfs-appends.md) | ranks take turns; a limit on the size once stopped a late one |
 | [A lost machine's unfinished change](unfinished-changes.md) | watched on every file system, until its process has provably stopped |

@@ -33,3 +33,17 @@ That includes one that is open for writing but never written, as in Fortran, for
 |---|---|
 | up to 64 MiB | when it is opened. On a file system with whole seconds, one of over 1 MiB that is under 2 s old is left for a checkpoint |
 | more | 256 MiB, or as much as takes half a second, at each checkpoint of each rank that has it open, once for the whole job. Until all is known, a copy is not accepted |
+
+## Inputs that are edited after they were read
+
+A user edits a namelist and resumes, as with a model's own restart. The ranks go on from memory, and nothing said so.
+
+| Option | Verdict |
+|---|---|
+| Each rank compares what it has read, as it is restored | thousands of ranks say the same, and `--check` cannot |
+| A list in each rank's part of an archive | changes a format that every release must open, for a remark |
+| Name only files that are newer than the archive | never names the job's own changes, but misses the usual case: an edit while the last leg was still running |
+| **A link in `JOB/inputs/read` for each small input, with its digest** | chosen. The first rank makes it, and the others only read it |
+
+The job's own changes should not be named. So a file counts only if it is older than the job, and a rank that has read one and then changes it, or finds other contents there, marks it.
+One that only a command or another rank changes is named at each resume, which is true, if needless. Nothing depends on the list, so no error in it stops anything.

@@ -133,6 +133,16 @@ A wrong guess: that a file server's large blocks make classic netCDF cheap. It r
 | Hold a copy of the latest writes | another pass over all output, and a large record pushes the header out |
 | **Hold what has been read of a file that is also written, and apply the writes to that** | chosen. It copies only what would have been recorded |
 
+That held 32 blocks. NEMO defines each variable just before it writes it, and netCDF then moves all earlier data, backwards, 8 KiB at a time. Two changes each serve one size of file:
+what is held is now 12 MiB of pages, and reads that go backwards get a window in `JOB/reads`, as those that go forwards have. Neither is trusted, since the file is still read and compared.
+
+| Receipts that a machine sent, once each | eabd8d7e | After | Mostly by |
+|---|--:|--:|---|
+| 40 variables, 3 MB | 233 MB | 8 MB | pages |
+| 20 variables, 30 MB | 1,157 MB | 22 MB | windows |
+
+Each block that is moved still waits for the loggers once, so the time stays far above MPICH's.
+
 With blocks of 8 KiB the cost is in the calls. The profile is flat: Regrow takes about 1.6 µs of each in user space, of which saving the registers is the largest part, at a fifth.
 
 ## Carrying what a file call has found
@@ -156,3 +166,11 @@ Milliseconds in three runs by turns, on a quiet 32-core virtual machine. The lat
 
 A wrong guess: that carrying would halve the cost of a small record. It gained nothing there, and `stdio-line` lost a quarter, which is not explained.
 So it gained a fifth on small inputs and nothing on output, and let messages depend on unsaved receipts of files. That was not worth the guarantee.
+
+## An input that is opened again and again
+
+The aim was twice MPICH's time, which is 30 µs for an `open`, an `fstat`, a read and a barrier. **It is missed, and nothing was changed.** The barrier waits for the receipts of those calls, and one round trip to the loggers takes longer than that.
+`strace` also shows some 45 system calls around the program's four, so the carrying above could gain only a fifth.
+
+A forecast that a file is as it was last time would need no receipt. But a successor must then give the old answers for exactly as long as its predecessor's messages depend on them, and the file's own beyond that.
+One call too many is a stale input with exit code 0, so it was not built.
