@@ -13,8 +13,9 @@ const MOST_LINKS: u32 = 40;
 const REMEMBERED_SECONDS: i64 = 10;
 
 /// To ask a file system for its kind is a round trip. For each class of devices, this has the latest: its minor number,
-/// when it was asked, and in the lowest bit whether it is NFS.
-static DEVICES: [AtomicU64; 32] = [const { AtomicU64::new(0) }; 32];
+/// when it was asked, and in the lowest bit whether it is NFS. Two of one class on a path would cost a round trip at each walk.
+/// The kernel gives out the lowest free number, so few computers have any such two.
+static DEVICES: [AtomicU64; 512] = [const { AtomicU64::new(0) }; 512];
 
 /// This process has been restored, perhaps on a computer with other device numbers.
 pub fn forget_devices() {
