@@ -57,6 +57,29 @@ In an independent test in the emulator, 2,000 flushed records of 80 bytes took 7
 | Such writes through the cache | Not built. The client would widen the last page over a neighbour's bytes |
 | Gathering them in the rank | Not built. A rank that flushes a sign and then computes would hide it for as long |
 
+### Within three times MPICH's requests
+
+**That aim is missed for classic netCDF and for Python.** The case `costs` now counts MPICH's too, once each.
+
+| | MPICH, synced | eabd8d7e | After |
+|---|--:|--:|--:|
+| classic netCDF | 135 | 2,181 | 2,165 |
+| the same, if the program asks for blocks of 1 MiB | 440 | | 73 |
+| netCDF-4 | 140 | 121 | 103 |
+| 100 Python modules | 390 | 3,053 | 2,523 |
+
+The gain is all in `STATFS`. A process remembered one kind of file system for each of 32 classes of devices, and the mount had come to share its class with another. There are now 512.
+
+A wrong guess: that netCDF takes the block size which NFS reports. Debian's reads and writes 8 KiB at a time there too, and does so twice, to fill and to write. So the 2,100 requests are the program's own calls.
+
+| Option | Verdict |
+|---|---|
+| Answer from the window a read that needs no receipt, as a successor does | would about halve them, which is still eight times MPICH's. A program that sleeps, and then reads another's answer, would get an old one |
+| Gather writes in the rank as well | might reach the aim. It is a second write-back cache, which every call, child, handler, capture and exit must flush, and a crash would lose writes that had returned |
+| Give netCDF a larger block from outside | it has no setting for that, and replacing `nc_create` reaches no static library. The manual gives the argument |
+| Ask about a directory only once for several calls | Python walks five paths of four parts for each module, which is 19 of its 25 requests. But each answer may be the sign that a directory has been renamed, so the next walk could be stale |
+| Do not ask about directories that the job may not write | would serve a site's Python. It trusts a cache for what others change, and a moved rank could see older names than it had |
+
 On a local disk each part of a path is still looked at, to learn whether it is on NFS. These are the seconds of one rank on an idle AMD EPYC, in three alternating runs. The later commit has other fixes too.
 
 | | 917f4ba3 | 0b0f7f35 |

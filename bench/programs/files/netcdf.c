@@ -1,4 +1,4 @@
-/* Rank 0 writes ten variables in each record of a netCDF file. `blocks` is classic, with the size of block that NFS reports. */
+/* Rank 0 writes ten variables in each record of a netCDF file. `blocks` is classic, in blocks of 1 MiB. */
 #include "record.h"
 #include <netcdf.h>
 #include <stdio.h>
