@@ -113,6 +113,21 @@ A median over the job by consensus would be better than a minimum of guarded fig
 
 The console used to say that "a loss is expected every 5 min", which was the prior and no forecast. `--expect-loss-every` now replaces the prior, and weighs as two losses.
 
+## The shortest of 240
+
+The guards above were not enough. [On 240 machines](where-the-time-goes.md#4320-ranks-on-240-machines) the job took a checkpoint about every 9 s, at a cost of 5.5 s by the median machine's measure, and that machine asked for 36 s.
+The costs that machines reported ran from 0.08 to 7.4 s. A machine measures against the steps before, and those are slow too once others checkpoint out of turn. Each spare that took ranks also began with the estimate for their size, which was 5 s.
+
+| Option | |
+|---|---|
+| A median over the job, by consensus | It ties groups that never talk to each other's costs, and adds to every roster |
+| Ignore a call that comes early | The caller still pauses, and a coupled job with it |
+| The median of a machine's neighbours | If a tenth of the machines measure too little, a median of five does so at two of 240 (calculated). Low figures also come in clusters |
+| The longest among its neighbours | One machine with a slow store would set a small job's interval, at up to 5 minutes |
+| **The longest but one, and at least its own** | chosen. A cost that is twice too high lengthens the interval by 41%, and adds 6% to what checkpoints and replays cost together. One that is 70 times too low quadruples that (both calculated) |
+
+A machine answers each call with its own figure, so one that nobody follows hears them too. What it has heard is not passed on, so a long interval reaches one hop and cannot echo. The rule is in `durability/wishes.rs`.
+
 ## The rules, as built
 
 **The interval** follows the *cost* C of a checkpoint, which is its pause and the progress that the ranks lose to its storing, and its *length* D, from the capture until it is durable. Until one has been timed,
@@ -124,7 +139,7 @@ both are taken to be a second for each 512 MiB of a rank. C counts as D / 5 and 
 | 200 C, but at least as much | fewer checkpoints would gain under 0.5%, and lengthen each stall |
 | 5 minutes | a loss stalls the job for up to about one interval |
 
-M is the job's age and two minutes, divided by the losses seen and a half. With a stated time, it is the age and twice that, divided by the losses and two. Each machine chooses for itself, and among those that talk the shortest interval holds.
+M is the job's age and two minutes, divided by the losses seen and a half. With a stated time, it is the age and twice that, divided by the losses and two. Each machine chooses for itself, and [lengthens that to its neighbours'](#the-shortest-of-240). Among those that talk, the shortest then holds.
 A filling log brings a checkpoint sooner. So do receipts of a 32nd of the log's budget, or 32 MiB if that is more.
 
 **A log's budget** starts at 16 times the rank's size, between 1 and 16 GiB, and takes memory only as it fills. It grows by 8 GiB for each second that checkpoints have cost,

@@ -106,6 +106,46 @@ which is enough to explain a fall a minute before a checkpoint.
 
 The run on 250 machines has not been repeated with these changes.
 
+## 4,320 ranks on 240 machines
+
+    bench/scale pack KIT addresses.txt --machines 240 --rack 8 --ranks 18 --state 2 --steps calm=400 --steps brief=1100 --gap 35
+    KIT/scripts/scale run ADDRESS calm-off calm-on brief
+
+**This has the main job's ranks, on an eighteenth of its cores.** Each virtual machine had one core, which also ran its tunnel, and a link took in 75 MB a second at the median and 14 at worst. So it shows what grows with the job, and not what a step costs.
+The program is the halo benchmark with next to no computing. MPICH spins, so it was not run. Each column is one run, of eabd8d7e.
+
+| | Protection off, 32 MiB | On, 2 MiB | On, 2 MiB, through every fault |
+|---|--:|--:|--:|
+| Steps | 400 | 400 | 1,100 |
+| Seconds; the limit | 26; 2.2 | 70; 2.2 | 221; 20 |
+| The first step begins | 5.6 / 5.7 / 5.8 | 3.2 | 2.6 / 2.7 / 3.0 |
+| The first checkpoint is captured; sent | | | 7.4 / 8.2 / 9.7; 16.2 / 27.4 / 31.2 |
+| The last step ends | 31.9 / 32.0 / 32.2 | | 223.8 / 223.9 / 224.2 |
+| A step, typical; slowest 1%, ms | 45; 585 | 72; 2,309 | 67; 1,700 |
+| Checkpoints | | 4 | 22 |
+| Ranks wait for neighbours; in the reduction | 85%; 13% | | 88%; 11% |
+| Cores: ranks; daemon; tunnel and kernel; stolen; idle | 18; 5; 32; 10; 36% | | 7; 13; 31; 11; 39% |
+
+The limit counts 5.6 ms for a step, which is the slowest round trip, and 3.4 s for each of four stalls. It leaves out the cores' own work, which was 24 ms of a step with protection off. The ranks that others waited for were on machines that lost 16 to 44% of their core to its host.
+
+**The answer was right, and no survivor restarted.** One machine first ran at half speed for 20 s.
+
+| Silent | Declared lost | Restored | Caught up | Stall |
+|---|--:|--:|--:|--:|
+| one machine | 3.4 | 5.1 | 10.9 | 7.3 |
+| two | 4.1 | 5.2 | 13.7 | 16.5 |
+| a rack of eight | 3.5 | 5.8 | 27.5 | 28.0 |
+| one, and another 5 s later | 3.4, 3.5 | 4.1, 5.6 | 7.4 after the second | 15.8 |
+
+A stall is the longest time for ten steps. Ranks that are lost together replay over the same slow network, and so no quicker than they first ran.
+
+- **The job checkpointed four times as often as its machines wanted.** [That is mended](choosing-the-interval.md#the-shortest-of-240).
+- With ranks of 32 MiB, no checkpoint became durable in 55 s, and the job made 80 steps. Each machine had to send 1.1 GiB, as whole copies, and the slowest link needed 80 s for that.
+- The all-to-all that [once made the network sick](scale.md#a-sick-network) now finished on 256 machines with 2,048 ranks: 0.8 s for blocks of 64 B, and 7.1 s for 1 KiB. No machine was lost.
+
+**500 machines did not start,** in two tries of 70 s, and more could not be had. The network made its links on demand, and its own monitor named four machines that most others could not reach, a first voter among them.
+A job with no shared directory waits for every founder. That is the likely cause, but the records did not say who was missing.
+
 ## Twenty ranks on one computer
 
     bench/same-cores build losses --seconds 90 --turns 1 --touch-memory

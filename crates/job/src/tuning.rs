@@ -64,6 +64,8 @@ pub enum IntervalReason {
     Cheap,
     /// The balance is at a longer interval than a loss may stall the job for.
     Longest,
+    /// Machines that this one talks to have chosen a longer one than it has.
+    Neighbours,
 }
 
 /// Of a checkpoint.

@@ -19,6 +19,7 @@ pub fn interval(interval: Interval) -> String {
         }
         IntervalReason::Cheap => format!("one costs {cost}, so fewer would gain under 0.5%"),
         IntervalReason::Longest => format!("one costs {cost}, but a loss is not to stall the job for longer"),
+        IntervalReason::Neighbours => format!("one costs {cost}, and more on other machines"),
     };
     format!("chose a checkpoint every {every}, or when a log fills: {why}")
 }

@@ -1,8 +1,8 @@
 //! Keeps a machine within [its budget of memory](regrow_job::room), and chooses the interval between checkpoints and the
 //! sender logs' budgets, where the user has given none.
 //!
-//! Each machine chooses for itself, by the rules of [`regrow_job::tuning`]. They need not agree: among
-//! machines that talk, the shortest interval holds.
+//! Each machine chooses for itself, by the rules of [`regrow_job::tuning`]. They need not agree: one whose
+//! neighbours [wish](regrow_protocol::durability::Wishes) for a longer interval keeps that, and of those kept the shortest holds.
 
 mod budgets;
 mod captures;
@@ -170,7 +170,10 @@ impl Tuner {
         if chooses_interval {
             let mut interval = Interval::choose(usual, between_losses);
             interval.reason = self.costs.usual().map_or(IntervalReason::Unmeasured, |_| interval.reason);
-            machine.set_interval(Duration::from_millis(interval.ms));
+            let kept = machine.wish_for_interval(Duration::from_millis(interval.ms), now).as_millis() as u64;
+            if kept > interval.ms {
+                (interval.ms, interval.reason) = (kept, IntervalReason::Neighbours);
+            }
             state.tuning.interval = Some(interval);
         }
         if chooses_logs {

@@ -30,17 +30,20 @@ mod batch;
 mod heir;
 mod repairs;
 mod schedule;
+mod wishes;
 
 pub use batch::{Certificate, Depth, Durability, Notice, Reach, Stream};
 pub use heir::{Heir, Pledge, Remedy, is_kept, may_start_from};
 pub use repairs::Repairs;
 pub use schedule::{Call, Calls, Hint};
+pub use wishes::Wishes;
 
 use crate::message::Writer;
 use crate::{IncarnationId, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 /// A position in the stream to or from each of some ranks.
 pub type Positions = BTreeMap<Rank, u64>;
@@ -53,6 +56,8 @@ pub enum Message {
         hint: Hint,
         ranks: Vec<Rank>,
     },
+    /// In answer to a call: the interval that this machine would choose by itself.
+    Wish(Duration),
     Ask(Ask),
     Announce(Announcement),
     Notice(Notice),

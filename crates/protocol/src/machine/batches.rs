@@ -1,7 +1,7 @@
 //! A machine's part in [durability](crate::durability): it keeps the batch, and carries its notices and its ranks' calls.
 
 use super::{Context, Peer, RankSlot, Slots, World, hosted_ranks_mut};
-use crate::durability::{Durability, Hint, Message, Notice, Reach, Stream};
+use crate::durability::{Durability, Hint, Message, Notice, Reach, Stream, Wishes};
 use crate::message::{self, Ack};
 use crate::roster::CHASSIS;
 use crate::{Destination, MachineId, Rank, Time};
@@ -16,6 +16,7 @@ pub struct Batches {
     /// With the roster's layout when it was worked out. No machine gets a batch without one.
     rack_size: Option<(u64, u32)>,
     told: Time,
+    pub wishes: Wishes,
 }
 
 impl Batches {
@@ -39,8 +40,17 @@ impl Batches {
                         hosted_rank.handle_hint(hint, cx);
                     }
                 }
+                if let (Hint::Call(_), Some(wish)) = (hint, self.wishes.own.filter(|_| from != cx.config.me))
+                {
+                    cx.world.send(
+                        Peer::Machine(from),
+                        &message::Message::Durability(Message::Wish(wish)),
+                        &[],
+                    );
+                }
                 return;
             }
+            Message::Wish(wish) => return self.wishes.hear(from, wish, cx.now),
             Message::Ask(ref ask) => ask.of,
             Message::Announce(ref announcement) => announcement.of,
             Message::Pledge { writer, .. } | Message::Pledged { writer, .. } => writer.incarnation_id.rank,
@@ -52,7 +62,7 @@ impl Batches {
             Message::Pledged { writer, number, is_certified } => {
                 hosted_rank.handle_pledged(from, writer, number, is_certified)
             }
-            Message::Hint { .. } | Message::Notice(_) | Message::Pledge { .. } => {}
+            Message::Hint { .. } | Message::Wish(_) | Message::Notice(_) | Message::Pledge { .. } => {}
         }
     }
 

@@ -150,9 +150,11 @@ impl Machine {
         }
     }
 
-    /// Changes [`Config::checkpoint_every`], also for the intervals that have begun. Machines need not agree on it.
-    pub fn set_interval(&mut self, interval: Duration) {
-        self.config.checkpoint_every = interval;
+    /// Changes [`Config::checkpoint_every`], also for the intervals that have begun. Returns what it now is,
+    /// which is longer if its neighbours [wish](crate::durability::Wishes) for that.
+    pub fn wish_for_interval(&mut self, interval: Duration, now: Time) -> Duration {
+        self.config.checkpoint_every = self.batches.wishes.choose(interval, now);
+        self.config.checkpoint_every
     }
 
     /// For those that follow the room that the machine has. Machines need not agree on them.

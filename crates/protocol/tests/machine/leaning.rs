@@ -135,3 +135,21 @@ fn a_rank_with_a_large_full_log_does_not_wait_for_a_silent_machine() {
         assert!(acknowledge(&mut lone, true).contains(&Act::Unpin(0)));
     }
 }
+
+#[test]
+fn a_machine_answers_a_call_with_its_own_wish_and_not_with_one_that_it_has_heard() {
+    let mut lone = busy();
+    tell(&mut lone, C, durability::Message::Wish(SECOND * 40));
+    lone.step(|machine, now, _| assert_eq!(machine.wish_for_interval(SECOND * 5, now), SECOND * 40));
+    let wish = Message::Durability(durability::Message::Wish(SECOND * 5));
+    assert!(sent_to(B, &tell(&mut lone, B, call(&[0]))).contains(&wish));
+}
+
+#[test]
+fn a_machine_that_has_measured_no_cost_calls_no_checkpoint_before_its_neighbours_want_one() {
+    let mut lone = running(config());
+    tell(&mut lone, B, durability::Message::Wish(SECOND * 40));
+    lone.step(|machine, now, _| _ = machine.wish_for_interval(SECOND * 5, now));
+    assert!(!lone.wait(SECOND * 39).contains(&ASKED));
+    assert!(lone.wait(SECOND * 2).contains(&ASKED));
+}
