@@ -140,7 +140,7 @@ The limit counts 5.6 ms for a step, which is the slowest round trip, and 3.4 s f
 A stall is the longest time for ten steps. Ranks that are lost together replay over the same slow network, and so no quicker than they first ran.
 
 - **The job checkpointed four times as often as its machines wanted.** [That is mended](choosing-the-interval.md#the-shortest-of-240).
-- With ranks of 32 MiB, no checkpoint became durable in 55 s, and the job made 80 steps. Each machine had to send 1.1 GiB, as whole copies, and the slowest link needed 80 s for that.
+- With ranks of 32 MiB, no checkpoint became durable in 55 s, and the job made 80 steps. The median machine sent 60 MiB for each rank, where shares need 45, probably to stand in for late vaults. The slowest link needs 80 s for that.
 - The all-to-all that [once made the network sick](scale.md#a-sick-network) now finished on 256 machines with 2,048 ranks: 0.8 s for blocks of 64 B, and 7.1 s for 1 KiB. No machine was lost.
 
 **500 machines did not start,** in two tries of 70 s, and more could not be had. The network made its links on demand, and its own monitor named four machines that most others could not reach, a first voter among them.
