@@ -56,5 +56,8 @@ The aim was 450 lines in place of 1,239. The code in the rank's library is about
 
 ## Still open
 
+A change to a directory's attributes is not listed, so a moved rank misses it, with exit code 0. To list the directory as written would make all below it lost, and so halt every job that unpacks its input with `tar`.
+It needs an entry of its own, which halts only a look at that directory's status. Even that halts a wrapper's `test -d`, so a doubt may serve better.
+
 The lists only grow. A command of a restarted rank that touches an own disk reads its group's lists once, so a job that makes
 millions of files there slows its commands down.

@@ -100,6 +100,13 @@ fn a_change_through_a_descriptor_that_only_reads_is_not_missed() {
 }
 
 #[test]
+#[should_panic(expected = "its mark is missing")]
+fn known_issue_a_moved_rank_does_not_miss_a_change_to_the_attributes_of_a_directory() {
+    let steps = "2:mkdir:/mnt/d 2:run:'chmod 700 /mnt/d; touch -d @7 /mnt/d' *:wait:go 2:marked:/mnt/d";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", &[]);
+}
+
+#[test]
 fn a_lost_file_leaves_a_doubt_if_another_computers_rank_aborts_with_code_0() {
     let steps = "2:large-write:/mnt/f *:wait:go 0:abort";
     assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has ended without /mnt/f", "exit 1"]);
