@@ -124,16 +124,17 @@ class OpenMpiCluster(Contender):
         return [["mpiexec.openmpi", *launch, *mca, *self.flags, *program]]
 
 
-class Rival(OpenMpi):
+class Rival(OpenMpiCluster):
     """Open MPI, and a yardstick that takes its own checkpoints to memory."""
 
     plain = False
+    program, medium = "rival", "tmpfs"
 
     def prepare(self, program):
         if program != "halo":
             sys.exit("The rival has checkpoint code only for the `named` workload.")
-        self.store = STORES["tmpfs"]
-        return super().prepare("rival")
+        self.store = STORES[self.medium]
+        return super().prepare(self.program)
 
     def commands(self, program, scratch):
         (scratch / "store").mkdir(exist_ok=True)
@@ -142,6 +143,12 @@ class Rival(OpenMpi):
 
     def figures(self, run):
         return {"checkpoints": len(run.printed("checkpoint"))}
+
+
+class RestartFiles(Rival):
+    """The same, with restart files on a disk."""
+
+    program, medium = "restart_files", "disk"
 
 
 class Regrow(Contender):
@@ -198,6 +205,7 @@ CONTENDERS = {
     "openmpi-cluster": (OpenMpiCluster, ""),
     "mpich-shm": (MpichSharedMemory, ""),
     "rival": (Rival, ""),
+    "restart-files": (RestartFiles, ""),
 }
 
 

@@ -71,5 +71,6 @@ def build(program, mpi, tools):
         sources = [(BENCH if program == "halo" else programs) / f"{program}.c", programs / "stopwatch.c"]
         sources += [programs / "own_core.c"] * (program in ("pingpong", "allreduce", "exchanges"))
         sources += [programs / "partners.c"] * (program == "rival")
+        sources += [programs / "rival.c"] * (program == "restart_files")
         subprocess.run([*compiler, *sources, "-pthread", "-lm", "-o", out / program], check=True)
     return out / program
