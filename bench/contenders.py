@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import re
 import shlex
 import socket
 import statistics
@@ -31,6 +32,12 @@ class Shape:
         return max(5, self.ranks // self.per_machine)
 
 
+def shape_of(text: str) -> Shape:
+    if not (match := re.fullmatch(r"([1-9]\d*)x([1-9]\d*)", text)) or text == "1x1":
+        raise argparse.ArgumentTypeError(f"`{text}` is not MACHINESxRANKS with two ranks or more, such as 5x4")
+    return Shape(int(match[1]) * int(match[2]), int(match[2]))
+
+
 def add_settings(parser):
     """What the whole race may be given, and any one contender too."""
     add = parser.add_argument
@@ -54,7 +61,11 @@ class Contender:
         self.cores = sorted(os.sched_getaffinity(0))[: self.options.cores]
         self.store = STORES.get(self.options.store, self.options.store)
 
+    def install(self) -> None:
+        """Gets what it needs to run any program."""
+
     def prepare(self, program):
+        self.install()
         return workloads.build(program, self.mpi, self.options.tools)
 
     def figures(self, run):
@@ -72,14 +83,13 @@ class MpichSharedMemory(Contender):
 class Mpich(Contender):
     """Shared memory within each machine, and TCP between them. Debian's MPICH cannot do that reliably."""
 
-    def prepare(self, program):
+    def install(self) -> None:
         venv = self.options.tools / PYPI_MPICH.replace("==", "-")
         self.libraries = venv / "lib"
         debian_name = self.libraries / "libmpich.so.12"
         if not debian_name.exists():
             install_from_pypi(venv, PYPI_MPICH)
             debian_name.symlink_to("libmpi.so.12")
-        return super().prepare(program)
 
     def commands(self, program, scratch):
         with socket.create_server(("", 0)) as probe:
