@@ -1,9 +1,12 @@
 //! CRC-64/NVME, which digests streams and checks what ranks share.
 //!
 //! Most of what is summed is a few bytes long, and is summed with cold caches. For that, libraries spend longer on choosing
-//! a method and fetching its tables than on the sum. So short runs are folded here, with no table, and `crc_fast` has the rest.
+//! a method and fetching its tables than on the sum. So short runs are folded here, with no table.
+//! Long ones are summed in [`wide`] registers as they are copied, and on older processors by `crc_fast`.
 //!
 //! Polynomials are reflected: the lowest bit has the highest power. The processor's product of two is then one power too high.
+
+mod wide;
 
 use std::arch::x86_64::*;
 
@@ -12,6 +15,8 @@ const POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
 const LONG: usize = 384;
 const LONG_BY_LINES: usize = 4 << 10;
 const LINE: usize = 64;
+/// From this length on, one pass is quicker than a copy and then a sum.
+pub const LONG_COPY: usize = 2 << 10;
 
 /// Extends a sum, which starts at zero, so that it does not matter how the bytes are cut into pieces.
 #[inline]
@@ -24,9 +29,43 @@ pub fn crc(so_far: u64, bytes: &[u8]) -> u64 {
         } else if bytes.len() < LONG && is_x86_feature_detected!("pclmulqdq") {
             !by_blocks(!so_far, bytes)
         } else {
-            by_library(so_far, bytes)
+            of_long_run(so_far, bytes)
         }
     }
+}
+
+#[inline(never)]
+fn of_long_run(so_far: u64, bytes: &[u8]) -> u64 {
+    match bytes.as_chunks() {
+        (strides @ [_, ..], rest) if wide::is_supported() => {
+            // SAFETY: it is supported.
+            crc(!unsafe { wide::sum(!so_far, strides, ()) }, rest)
+        }
+        _ => by_library(so_far, bytes),
+    }
+}
+
+/// Copies `from`, and extends a sum by that copy. Each byte is read once, so the two agree even if `from` is being changed.
+#[inline]
+pub fn copy_and_crc(so_far: u64, from: &[u8], to: &mut [u8]) -> u64 {
+    if from.len() >= LONG_COPY && wide::is_supported() {
+        return copy_long_run(so_far, from, to);
+    }
+    to.copy_from_slice(from);
+    crc(so_far, to)
+}
+
+#[inline(never)]
+fn copy_long_run(so_far: u64, from: &[u8], to: &mut [u8]) -> u64 {
+    assert_eq!(from.len(), to.len());
+    // A store that straddles two lines costs twice as much.
+    let head = to.as_ptr().addr().wrapping_neg() % LINE;
+    let (strides, tail) = from[head..].as_chunks();
+    let state = !copy_and_crc(so_far, &from[..head], &mut to[..head]);
+    let start = to[head..].as_mut_ptr();
+    // SAFETY: the caller has found it supported, and the strides fit from `start`.
+    let state = unsafe { wide::sum(state, strides, start) };
+    copy_and_crc(!state, tail, &mut to[from.len() - tail.len()..])
 }
 
 /// The same for the eight bytes of a word, lowest first.
@@ -165,6 +204,26 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_long_run_is_copied_whole_and_has_the_librarys_sum_wherever_it_lies(
+            so_far: u64,
+            bytes in proptest::collection::vec(any::<u8>(), LONG_COPY - LINE..2 * LONG_BY_LINES),
+            (skipped, place) in (0..LINE, 0..LINE),
+        ) {
+            let (run, mut room) = (&bytes[skipped..], vec![7; bytes.len() + 2 * LINE]);
+            let (expected, end) = (by_library(so_far, run), place + run.len());
+            prop_assert_eq!(crc(so_far, run), expected);
+            prop_assert_eq!(copy_and_crc(so_far, run, &mut room[place..end]), expected);
+            prop_assert_eq!(&room[place..end], run);
+            prop_assert!(room[..place].iter().chain(&room[end..]).all(|&byte| byte == 7));
+            if wide::is_supported() {
+                let (strides, rest) = run.as_chunks();
+                // SAFETY: it is supported.
+                let state = unsafe { wide::with_avx2(!so_far, strides, ()) };
+                prop_assert_eq!(by_library(!state, rest), expected);
+            }
+        }
+
         #[test]
         fn a_run_of_any_length_has_the_librarys_sum(
             so_far: u64,

@@ -25,6 +25,14 @@ impl Payload for Outgoing<'_> {
             Outgoing::Gathered(payload) => payload.read(offset, room),
         }
     }
+
+    #[inline]
+    fn as_run(&self) -> Option<&[u8]> {
+        match self {
+            Outgoing::Contiguous(bytes) => Some(bytes),
+            Outgoing::Gathered(payload) => payload.as_run(),
+        }
+    }
 }
 
 /// Memory that is not in one piece.

@@ -210,6 +210,12 @@ impl Payload for Data {
             block.copy_to(start.add(position), len)
         });
     }
+
+    fn as_run(&self) -> Option<&[u8]> {
+        let start = self.contiguous().filter(|_| self.len() > 0)?;
+        // SAFETY: that is the one block, which is valid by the buffer's promise.
+        Some(unsafe { std::slice::from_raw_parts(start, self.len()) })
+    }
 }
 
 impl Scattered for Data {

@@ -65,6 +65,12 @@ impl Merger {
         !is_throttled && taken.and_then(|it| it.position.checked_sub(at)).is_some_and(|had| had < len as u64)
     }
 
+    /// The digest from which a piece goes on, if all of it would be [`Fit::Next`].
+    pub fn digest_at(&self, source: Rank, at: u64) -> Option<u64> {
+        let Source { taken, is_throttled, .. } = *self.source(source);
+        taken.filter(|it| it.position == at && !is_throttled).map(|it| it.digest)
+    }
+
     #[inline]
     pub fn fit<'a>(&self, source: Rank, at: u64, bytes: &'a [u8]) -> Fit<'a> {
         let source = self.source(source);

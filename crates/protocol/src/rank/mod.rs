@@ -68,6 +68,12 @@ pub trait Payload {
 
     /// Fills `room` with the bytes from `offset` on.
     fn read(&self, offset: usize, room: &mut [u8]);
+
+    /// All the bytes, if they are in one piece. They can then be summed as they are copied.
+    #[inline]
+    fn as_run(&self) -> Option<&[u8]> {
+        None
+    }
 }
 
 impl<T: AsRef<[u8]> + ?Sized> Payload for T {
@@ -79,6 +85,11 @@ impl<T: AsRef<[u8]> + ?Sized> Payload for T {
     #[inline]
     fn read(&self, offset: usize, room: &mut [u8]) {
         room.copy_from_slice(&self.as_ref()[offset..][..room.len()]);
+    }
+
+    #[inline]
+    fn as_run(&self) -> Option<&[u8]> {
+        Some(self.as_ref())
     }
 }
 

@@ -3,7 +3,7 @@
 use super::envelope::{self, Header};
 use super::{Payload, Port, Request};
 use crate::Rank;
-use regrow_crc::{crc, crc_of_word};
+use regrow_crc::{LONG_COPY, copy_and_crc, crc, crc_of_word};
 
 /// A message on its way into the sender log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,7 +37,7 @@ impl PendingSend {
         digest: &mut u64,
     ) -> bool {
         port.append(self.to, self.len - self.appended, |room| {
-            *digest = match room.len() == self.len && self.len > envelope::SIZE {
+            *digest = match room.len() == self.len && (envelope::SIZE + 1..LONG_COPY).contains(&self.len) {
                 true => self.fill_whole(room, payload, *digest),
                 false => self.fill_part(room, payload, *digest),
             };
@@ -64,11 +64,19 @@ impl PendingSend {
         self.appended += room.len();
         let (body, end) = room.split_at_mut(room.len().min(trailer_at.saturating_sub(at)));
         let header = &self.header[at.min(envelope::SIZE)..self.appended.min(envelope::SIZE)];
-        body[..header.len()].copy_from_slice(header);
-        if body.len() > header.len() {
-            payload.read(at.saturating_sub(envelope::SIZE), &mut body[header.len()..]);
+        let (start, rest) = body.split_at_mut(header.len());
+        if !header.is_empty() {
+            digest = copy_and_crc(digest, header, start);
         }
-        digest = crc(digest, body);
+        let offset = at.saturating_sub(envelope::SIZE);
+        match payload.as_run() {
+            _ if rest.is_empty() => {}
+            Some(run) => digest = copy_and_crc(digest, &run[offset..][..rest.len()], rest),
+            None => {
+                payload.read(offset, rest);
+                digest = crc(digest, rest);
+            }
+        }
         if !end.is_empty() {
             let trailer = self.trailer.get_or_insert_with(|| envelope::trailer(digest));
             let part = &trailer[at.saturating_sub(trailer_at)..][..end.len()];

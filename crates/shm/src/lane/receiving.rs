@@ -9,6 +9,7 @@ use super::wire::ring::Rings;
 use crate::carrying::Carrying;
 use crate::ring::{Corrupt, Reader};
 use crate::{Address, fd};
+use regrow_crc::{copy_and_crc, crc};
 use regrow_protocol::lane::{Fit, Merger};
 use regrow_protocol::rank::{Arrival, Report};
 use regrow_protocol::{Mark, Rank};
@@ -243,7 +244,7 @@ impl IncomingLanes {
 
     /// See [`Port::take_into`](regrow_protocol::rank::Port::take_into).
     pub fn take_into(&mut self, source: Rank, mut room: &mut [u8]) -> Option<Mark> {
-        let lane = self.lanes.get_mut(self.turn).filter(|it| it.source == source && it.untaken.is_empty())?;
+        let lane = self.lanes.iter_mut().find(|it| it.source == source)?;
         std::iter::from_fn(|| lane.take_into(&mut self.merger, &mut room)).last()
     }
 
@@ -418,27 +419,33 @@ impl Lane {
         Ok(piece)
     }
 
-    /// Commits the oldest frame in the ring, if it is exactly the next piece, with the start of `room` as its private
+    /// Commits the oldest frame, if it is exactly the next piece, with the start of `room` as its private
     /// copy. Anything else, damage included, is left to [`next_piece`](Self::next_piece).
     fn take_into(&mut self, merger: &mut Merger, room: &mut &mut [u8]) -> Option<Mark> {
-        let (mut record, next) = self.ring.peek().ok()??;
-        let frame = Frame::split_off(&mut record, MOST_STREAMS).ok()??;
+        let (mut frames, next_in_ring) = match self.untaken.is_empty() {
+            true => self.ring.peek().ok()?.map(|(record, next)| (record, Some(next)))?,
+            false => (&self.private[self.untaken.clone()], None),
+        };
+        let frame = Frame::split_off(&mut frames, MOST_STREAMS).ok()??;
+        let next = self.untaken.end - if next_in_ring.is_some() { 0 } else { frames.len() };
         let loan = Loan::in_frame(&frame);
-        let digest = frame.digest.or(loan.map(|loan| loan.digest));
-        let digest = digest.filter(|_| (frame.stream, frame.carried) == (self.index, self.carried))?;
+        let expected = frame.digest.or(loan.map(|loan| loan.digest));
+        let expected = expected.filter(|_| (frame.stream, frame.carried) == (self.index, self.carried))?;
+        let before = merger.digest_at(self.source, frame.position)?;
         let copy = room.split_off_mut(..loan.map_or(frame.bytes.len(), |loan| loan.len))?;
-        match loan {
+        let digest = match loan {
             Some(loan) => {
-                loan.read(self.log.as_ref(), (&self.memory, self.index), frame.position, copy).ok()?
+                loan.read(self.log.as_ref(), (&self.memory, self.index), frame.position, copy).ok()?;
+                crc(before, copy)
             }
-            None => copy.copy_from_slice(frame.bytes),
-        }
-        let Fit::Next(fresh, end) = merger.fit(self.source, frame.position, copy) else { return None };
-        let is_sound = fresh.len() == copy.len() && end.digest as u32 == digest;
+            None => copy_and_crc(before, frame.bytes, copy),
+        };
+        let end = Mark { position: frame.position + copy.len() as u64, digest, line: 0 };
+        let is_sound = !copy.is_empty() && digest as u32 == expected;
         (is_sound && self.memory.stream(self.index).inlet.commit(end)).then(|| {
             merger.advance(self.source, end);
-            self.ring.advance(next);
-            self.pass(self.untaken.end, if loan.is_some() { CHARGED } else { copy.len() });
+            next_in_ring.into_iter().for_each(|next| self.ring.advance(next));
+            self.pass(next, if loan.is_some() { CHARGED } else { copy.len() });
             end
         })
     }

@@ -332,6 +332,7 @@ impl<B: Buffer> Engine<B> {
     fn take_or_stall(&mut self, port: &mut impl Port, probe: Option<Pattern>) -> Result<(), Stall> {
         self.match_deferred(port);
         let mailbox = &mut self.mailbox;
+        mailbox.go_on_in_place(port);
         let ingest = |arrival: Arrival| match arrival.bytes {
             [] => Ok((arrival.source, true)),
             _ => mailbox.ingest(arrival).map(|()| (arrival.source, false)),

@@ -131,6 +131,24 @@ impl<B: Buffer> Mailbox<B> {
     /// Saves a copy, for as much of a payload that has its receive as the port has at hand.
     #[inline]
     pub fn fill_in_place(&mut self, source: Rank, port: &mut impl Port) {
+        if self.try_in_place(source, port) && !self.filling.contains(&source) {
+            self.filling.push(source);
+        }
+    }
+
+    /// The same for the payloads that were left unfinished. A receiver that keeps up would otherwise never have a piece at hand.
+    #[inline]
+    pub fn go_on_in_place(&mut self, port: &mut impl Port) {
+        if !self.filling.is_empty() {
+            let mut filling = std::mem::take(&mut self.filling);
+            filling.retain(|&source| self.try_in_place(source, port));
+            self.filling = filling;
+        }
+    }
+
+    /// Says whether there is more that could be filled so.
+    #[inline]
+    fn try_in_place(&mut self, source: Rank, port: &mut impl Port) -> bool {
         let peer = peer(&mut self.peers, source);
         if let Cursor::Payload { receive: Some(request), filled, len, .. } = &mut peer.cursor
             && *len - *filled > LEAST_IN_PLACE
@@ -138,10 +156,13 @@ impl<B: Buffer> Mailbox<B> {
             && let Some(room) = buffer.room()
             && let end = room.len().min(*len as usize - TRAILER)
             && let Some(room) = room.get_mut(*filled as usize..end)
-            && let Some(taken) = port.take_into(source, room)
         {
-            *filled += taken.position - std::mem::replace(&mut peer.taken, taken).position;
+            if let Some(taken) = port.take_into(source, room) {
+                *filled += taken.position - std::mem::replace(&mut peer.taken, taken).position;
+            }
+            return *len - *filled > LEAST_IN_PLACE;
         }
+        false
     }
 
     /// Takes the first receive that accepts a new message out of its queue. In replay nothing is matched as it arrives.

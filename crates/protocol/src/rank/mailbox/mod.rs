@@ -59,6 +59,8 @@ pub struct Mailbox<B> {
     wildcards: VecDeque<Request>,
     /// Those of either kind that an unexpected message may be for, likewise.
     deferred: VecDeque<Request>,
+    /// The sources whose long payloads may be going straight into their receives.
+    filling: Vec<Rank>,
     /// The source of each unexpected message and what it is matched by, in the order of arrival.
     by_arrival: BTreeMap<i64, (Rank, u64, i32)>,
     /// The sequence numbers of those that are one-sided and whole, by source. No list is empty.
@@ -126,6 +128,7 @@ impl<B: Buffer> Mailbox<B> {
             matches: Vec::new(),
             owed: Vec::new(),
             drawn_from: None,
+            filling: Vec::new(),
         }
     }
 
