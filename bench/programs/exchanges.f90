@@ -1,6 +1,6 @@
 ! Like exchanges.c, pingpong.c and allreduce.c, through the module mpi_f08 and with reals.
 !
-! usage: exchanges NAME -s REPEATS -b LARGEST -p
+! usage: exchanges NAME -s REPEATS -b LARGEST -p SIZE...
 program exchanges
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use mpi_f08
@@ -13,7 +13,8 @@ program exchanges
       integer, value :: microseconds
     end subroutine
   end interface
-  integer, parameter :: sizes(*) = [8, 64, 2**10, 2**13, 2**16, 2**18, 2**20, 2**22], steps(*) = [1, -1, 5, -5]
+  integer, parameter :: steps(*) = [1, -1, 5, -5]
+  integer, allocatable :: sizes(:)
   real(real64), allocatable, asynchronous :: sent(:, :), got(:, :)
   real(real64) :: digest, total, start
   character(32) :: name, word
@@ -27,6 +28,11 @@ program exchanges
   read (word, *) most_repeats
   call get_command_argument(5, word)
   read (word, *) largest
+  allocate (sizes(command_argument_count() - 6))
+  do n = 1, size(sizes)
+    call get_command_argument(6 + n, word)
+    read (word, *) sizes(n)
+  end do
   digest = rank
   call take_own_core(rank)
   ! The ranks connect.

@@ -1,6 +1,6 @@
 """Like exchanges.c, pingpong.c and allreduce.c, through mpi4py and with NumPy's arrays.
 
-usage: exchanges.py NAME -s REPEATS -b LARGEST -p
+usage: exchanges.py NAME -s REPEATS -b LARGEST -p SIZE...
 """
 
 import os
@@ -10,7 +10,6 @@ import time
 import numpy as np  # type: ignore[import-not-found]
 from mpi4py import MPI  # type: ignore[import-not-found]
 
-SIZES = [8, 64, 1 << 10, 8 << 10, 64 << 10, 256 << 10, 1 << 20, 4 << 20]
 STEPS = [1, -1, 5, -5]
 WORLD = MPI.COMM_WORLD
 RANK, RANKS = WORLD.rank, WORLD.size
@@ -51,7 +50,7 @@ def main() -> None:
         sent, got = np.zeros((2, RANKS if name in ("alltoall", "gather") else len(STEPS), 512))
         operate(name, sent, got, turn % RANKS)
         time.sleep(0.0025)
-    for size in (size for size in SIZES if size <= largest):
+    for size in (size for size in map(int, sys.argv[7:]) if size <= largest):
         sent = np.tile((np.arange(size // 8) + 31 * RANK) % 1009, (RANKS if name == "alltoall" else len(STEPS), 1))
         got = np.zeros((RANKS if name in ("alltoall", "gather") else len(STEPS), size // 8), sent.dtype)
         repeats = 10 + most_repeats * 32768 // (32768 + size)
