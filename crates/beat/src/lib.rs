@@ -24,7 +24,8 @@ pub fn until_next(period: Duration) -> Duration {
     until_next_from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), period)
 }
 
-fn until_next_from(now: Duration, period: Duration) -> Duration {
+/// The same, for a caller that has read that clock.
+pub fn until_next_from(now: Duration, period: Duration) -> Duration {
     EARLY + period - Duration::from_nanos(((now + EARLY).as_nanos() % period.as_nanos()) as u64)
 }
 

@@ -13,21 +13,17 @@ const ALLOWANCE: Duration = Duration::from_millis(8);
 pub struct Allowance {
     /// `None` once huge pages have proved too dear, or not to be had.
     left: Option<Duration>,
-    fair_cost: Duration,
+    /// For a caller that has measured what a huge page is worth.
+    pub fair_cost: Duration,
 }
 
 impl Default for Allowance {
     fn default() -> Allowance {
-        Allowance::new(FAIR_COST)
+        Allowance { left: Some(ALLOWANCE), fair_cost: FAIR_COST }
     }
 }
 
 impl Allowance {
-    /// For a caller that has measured what a huge page is worth.
-    pub fn new(fair_cost: Duration) -> Allowance {
-        Allowance { left: Some(ALLOWANCE), fair_cost }
-    }
-
     /// Unless it is used up, has `make` try for `len` bytes of huge pages. Says whether they were made.
     pub fn spend(&mut self, len: u64, make: impl FnOnce() -> bool) -> bool {
         let Some(allowance) = self.left else { return false };

@@ -1,11 +1,12 @@
 //! Gives a growing sender log its memory, several huge pages at a time.
 //!
 //! Until its first trim a log writes only pages that have never been touched, and a fault for each 4 KiB costs ten times as much.
-//! The rank does this itself. A thread of the daemon would stop one rank at a time, and each time the whole job. Ranks that
-//! send alike come to the end of a batch in the same step. See journal/log-growth.md.
+//! Whenever one rank stops for memory, so does the whole job. So all ranks do that at the same [moments](regrow_beat), and each
+//! then takes enough to last until the next. One that runs out sooner takes a batch by itself. See journal/log-growth.md.
 
 use crate::layout::{HUGE_PAGE, MAPPED_AHEAD, Mapping, SMALL_PAGE};
 use regrow_huge_pages::Allowance;
+use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,8 +16,10 @@ const SMALL_LOG: usize = 4 * HUGE_PAGE;
 /// For each batch the kernel waits until a thread of its own has run on every busy core, which takes as long as clearing tens of MiB.
 /// So each is twice as large as the last, up to this. A log thus never has more memory ahead of it than it has used.
 const LARGEST_BATCH: usize = MAPPED_AHEAD;
+/// The largest batch lasts for two of these at 160 MB/s.
+const PERIOD: Duration = regrow_beat::CALM_TICK.saturating_mul(2);
 /// A rank that has waited for this long may be waiting for a neighbour's batch.
-pub const LONG_ENOUGH_TO_GROW: Duration = Duration::from_micros(250);
+const LONG_ENOUGH_TO_GROW: Duration = Duration::from_micros(250);
 /// A huge page is worth this many faults. Small ones cost more than those: to read, to list at each capture, and to free.
 const WORTH_IN_FAULTS: u32 = (HUGE_PAGE / SMALL_PAGE * 3 / 2) as u32;
 /// In a fault that takes longer, the rank has probably lost its core.
@@ -35,6 +38,10 @@ pub struct LogGrowth {
     fault: Duration,
     /// Whether a few more messages like the latest long one would need the next batch.
     is_running_out: bool,
+    /// The next beat, by the [`clock`](crate::clock), and what had been used at the last.
+    beat: Duration,
+    used_at_beat: usize,
+    allowance: Allowance,
 }
 
 impl Default for LogGrowth {
@@ -46,6 +53,9 @@ impl Default for LogGrowth {
             backed: 0,
             fault: Duration::ZERO,
             is_running_out: false,
+            beat: Duration::ZERO,
+            used_at_beat: 0,
+            allowance: Allowance::default(),
         }
     }
 }
@@ -54,6 +64,10 @@ impl LogGrowth {
     /// The rank is about to write the page that starts at `offset`.
     #[inline]
     pub fn begin_page(&mut self, mapping: &Mapping, offset: usize, page_size: usize) {
+        // A rank that only polls never waits.
+        if offset > self.used && crate::clock() >= self.beat {
+            self.grow_on_beat(mapping, page_size);
+        }
         self.grow_from(offset, mapping, page_size);
         if offset > self.used.max(self.backed) && offset.is_multiple_of(SMALL_PAGE) {
             let began = crate::clock();
@@ -72,22 +86,40 @@ impl LogGrowth {
         self.is_running_out = (self.used..self.used + 2 * len + HUGE_PAGE).contains(&self.done);
     }
 
-    /// Ranks that send by turns would take their batches by turns too, while the others wait. This makes them do it together.
+    /// Call during a wait that `began` then.
     #[inline]
-    pub fn use_wait(&mut self, mapping: &Mapping, page_size: usize) {
-        if std::mem::take(&mut self.is_running_out) {
+    pub fn use_wait(&mut self, began: Duration, now: Duration, mapping: &Mapping, page_size: usize) {
+        if now >= self.beat {
+            self.grow_on_beat(mapping, page_size);
+        }
+        // Ranks that send long messages by turns would take their batches by turns too, while the others wait.
+        if now - began >= LONG_ENOUGH_TO_GROW && std::mem::take(&mut self.is_running_out) {
             self.grow_from(self.done, mapping, page_size);
         }
     }
 
     #[inline]
     fn grow_from(&mut self, offset: usize, mapping: &Mapping, page_size: usize) {
-        let budget = mapping.header().from_daemon.log_pages.load(Relaxed) as usize * page_size;
-        if let Some(batch) = self.batch_from(offset, budget.min(mapping.log_len()))
-            && !self.back(mapping, batch)
-        {
-            (self.done, self.last_batch) = (self.done + self.done / 2, HUGE_PAGE);
+        if let Some(batch) = self.batch_from(offset, budget(mapping, page_size)) {
+            self.back(mapping, batch);
         }
+    }
+
+    #[cold]
+    fn grow_on_beat(&mut self, mapping: &Mapping, page_size: usize) {
+        let calendar = clock_gettime(ClockId::Realtime).try_into().unwrap_or_default();
+        self.beat = crate::clock() + regrow_beat::until_next_from(calendar, PERIOD);
+        if let Some(batch) = self.batch_on_beat(budget(mapping, page_size)) {
+            self.back(mapping, batch);
+        }
+    }
+
+    /// What the log lacks to last for twice as long as it has to, at its latest pace.
+    fn batch_on_beat(&mut self, budget: usize) -> Option<Range<usize>> {
+        let growth = self.used - std::mem::replace(&mut self.used_at_beat, self.used);
+        let ahead = (2 * growth).min(self.used).min(LARGEST_BATCH - HUGE_PAGE);
+        let end = (self.used + ahead).next_multiple_of(HUGE_PAGE).min(budget / HUGE_PAGE * HUGE_PAGE);
+        (growth > 0 && end > self.done).then(|| std::mem::replace(&mut self.done, end)..end)
     }
 
     /// The log may use the memory before `budget`.
@@ -101,14 +133,14 @@ impl LogGrowth {
         Some(offset..self.done)
     }
 
-    /// Says whether that was worth it. If it fails, pages are faulted in.
+    /// If that fails or was not worth it, pages are faulted in for a while.
     #[cold]
-    fn back(&mut self, mapping: &Mapping, batch: Range<usize>) -> bool {
+    fn back(&mut self, mapping: &Mapping, batch: Range<usize>) {
         // SAFETY: `log` checks the bounds, and neither advice changes a byte.
         let advise =
             |at, len, advice| unsafe { regrow_huge_pages::advise(mapping.log(at, len), len, advice) };
-        let mut allowance = Allowance::new(WORTH_IN_FAULTS * self.fault);
-        let is_huge = allowance.spend(batch.len() as u64, || {
+        self.allowance.fair_cost = WORTH_IN_FAULTS * self.fault;
+        let is_huge = self.allowance.spend(batch.len() as u64, || {
             // Collapsing needs a small page to start from.
             batch.clone().step_by(HUGE_PAGE).all(|page| advise(page, 1, libc::MADV_POPULATE_WRITE))
                 && advise(batch.start, batch.len(), libc::MADV_COLLAPSE)
@@ -116,8 +148,15 @@ impl LogGrowth {
         if is_huge {
             self.backed = batch.end;
         }
-        !allowance.is_used_up()
+        if self.allowance.is_used_up() {
+            self.done = (self.done + self.done / 2).next_multiple_of(HUGE_PAGE);
+            (self.last_batch, self.allowance) = (HUGE_PAGE, Allowance::default());
+        }
     }
+}
+
+fn budget(mapping: &Mapping, page_size: usize) -> usize {
+    (mapping.header().from_daemon.log_pages.load(Relaxed) as usize * page_size).min(mapping.log_len())
 }
 
 #[cfg(all(test, not(loom)))]
@@ -139,6 +178,30 @@ mod tests {
             assert!(batches.windows(2).all(|pair| pair[0].end == pair[1].start));
             assert!((used..used + LARGEST_BATCH.min(used)).contains(&batches.last().unwrap().end));
         }
+    }
+
+    #[test]
+    fn a_log_that_grows_steadily_takes_memory_only_on_the_beat_and_none_once_it_has_stopped() {
+        for pages_a_beat in [1, 7, 40, 333, 700] {
+            let (mut growth, mut off_beat) = (LogGrowth::default(), Vec::new());
+            for (page, offset) in (0..400 * MIB).step_by(64 << 10).enumerate() {
+                if page % pages_a_beat == 0 {
+                    growth.batch_on_beat(usize::MAX);
+                    assert!(growth.done <= SMALL_LOG.max(offset + LARGEST_BATCH));
+                }
+                off_beat.extend(growth.batch_from(offset, usize::MAX).map(|_| page / pages_a_beat));
+                growth.used = offset;
+            }
+            assert!(off_beat.iter().all(|&beat| beat < 2), "{pages_a_beat}: {off_beat:?}");
+            growth.batch_on_beat(usize::MAX);
+            assert_eq!(growth.batch_on_beat(usize::MAX), None);
+        }
+    }
+
+    #[test]
+    fn a_beat_takes_nothing_beyond_the_budget() {
+        let mut growth = LogGrowth { used: 7 * MIB, ..LogGrowth::default() };
+        assert_eq!(growth.batch_on_beat(11 * MIB), Some(8 * MIB..10 * MIB));
     }
 
     #[test]

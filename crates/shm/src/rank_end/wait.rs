@@ -165,9 +165,7 @@ impl RankEnd {
             if now >= deadline {
                 return (false, Some(now));
             }
-            if now - began >= crate::log_growth::LONG_ENOUGH_TO_GROW {
-                self.log_growth.use_wait(&self.mapping, self.setup.page_size as usize);
-            }
+            self.log_growth.use_wait(began, now, &self.mapping, self.setup.page_size as usize);
             self.sending.tend(now);
             if serves_lanes && self.receiving.found_socket_ready() {
                 self.spin.note_work(began, now);
