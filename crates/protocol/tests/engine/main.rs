@@ -2,6 +2,7 @@
 
 mod divergence;
 mod forecasting;
+mod in_place;
 mod matching;
 mod memory;
 mod one_sided;
