@@ -22,8 +22,8 @@ const TINY_OPERAND: usize = 1 << 10;
 /// Up to this many bytes from each member, one round between machines costs less than two with fewer bytes.
 const ONE_ROUND: usize = 96 << 10;
 
-/// A lane's narrow ring has room for two messages of this length, and stays in the cache.
-const SEGMENT: usize = 64 << 10;
+/// A lane's wide ring has room for nearly two messages of this length. Shorter ones would only add rounds.
+const SEGMENT: usize = 512 << 10;
 
 /// A portion has this much for each member, so that its messages are long, but stays within these bounds.
 const SHARE_OF_PORTION: usize = 64 << 10;

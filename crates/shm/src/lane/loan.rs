@@ -7,9 +7,9 @@
 //! the loan at the [outlet](super::Outlet), where the receiver looks after it has read. A recalled loan is a lost frame, and
 //! the daemons repair the stream. See journal/long-messages.md.
 
-use super::frame::{CARRIED, Frame};
+use super::frame::{CARRIED, Frame, LONGEST_PIECE};
 use super::grant::Socket;
-use super::memory::{FIRST_CREDIT, LaneMemory, RING, WIDE_RING};
+use super::memory::{FIRST_CREDIT, LaneMemory, WIDE_RING};
 use crate::Corrupt;
 use crate::sync::fence;
 use std::collections::VecDeque;
@@ -21,9 +21,10 @@ pub const SHORTEST_LOAN: usize = 16 << 10;
 /// A loan costs as much credit as a piece of this length. That bounds how many the sender has to remember.
 pub const CHARGED: usize = 480;
 
-/// A ring is quicker while it stays in the cache. Reading small pages costs so much that it only beats waiting for room in a ring.
+/// A ring's lines cross between two cores twice, which costs more than a loan's system call.
+/// But reading small pages costs so much that it only beats waiting for room in a ring.
 pub fn is_worth_lending(message: usize, has_huge_pages: bool) -> bool {
-    message >= if has_huge_pages { RING / 2 } else { WIDE_RING }
+    message >= if has_huge_pages { LONGEST_PIECE } else { WIDE_RING }
 }
 
 #[derive(Clone, Copy)]
