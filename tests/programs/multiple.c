@@ -93,6 +93,12 @@ static uint64_t guarded(long thread, int round) {
     return pthread_mutex_unlock(&mutex);
 }
 
+static uint64_t aborting(long thread, int round) {
+    uint64_t value = blocking(thread, round);
+    if (rank == 1 && thread == 2 && step == 30) printf("thread 2 has %" PRIx64 "\n", value), MPI_Abort(WORLD, 3);
+    return value;
+}
+
 static uint64_t (*work)(long, int);
 
 static void *run(void *thread) {
@@ -108,7 +114,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &rank), MPI_Comm_size(WORLD, &size);
     REQUIRE(provided == MPI_THREAD_MULTIPLE && argc == 2, "usage: %s HOW, under MPI_THREAD_MULTIPLE", argv[0]);
 #define CASE(how) if (!strcmp(argv[1], #how)) work = how;
-    CASE(blocking) CASE(racing) CASE(ending) CASE(guarded)
+    CASE(blocking) CASE(racing) CASE(ending) CASE(guarded) CASE(aborting)
     pthread_barrier_init(&posted, NULL, work == guarded ? 2 : THREADS);
     for (int thread = 0; thread < THREADS; thread++) {
         char name[30];

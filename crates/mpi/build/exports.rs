@@ -320,7 +320,7 @@ impl Entry<'_> {
             Vec::from_iter(buffers.iter().map(|p| format!("section_{}.is_some()", p.name))).join(" || ");
         emit!(
             body,
-            "let _entry = if {has_any} {{ regrow_rank::apart_for_call(regrow_rank::threads::enter) }} else {{ None }};"
+            "let _entry = if {has_any} {{ regrow_rank::apart_for_call(|| regrow_rank::threads::enter(true)) }} else {{ None }};"
         );
         let request = self.call.parameters.iter().find(|p| p.kind == Kind::Handle("Request"));
         emit!(body, "let code = {};", self.through_c("i32", self.checked_invocation()));
@@ -343,7 +343,7 @@ impl Entry<'_> {
             Home::Module(_) if self.call.anytime => ("anytime", self.null_checks() + &self.invocation()),
             Home::Module(_) => ("call", self.null_checks() + &self.invocation()),
         };
-        let entry = format!("{entry}::<{}>", !self.call.any_thread);
+        let entry = format!("{entry}::<{}, {}>", !self.call.any_thread, self.call.is_local);
         format!("entry::{entry}(&{name:?}, {owner}, || {{ {body} }}, || {{ {} }})", self.null_results())
     }
 

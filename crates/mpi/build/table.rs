@@ -27,6 +27,7 @@ pub struct Call {
     pub plan: Option<(&'static str, usize)>,
     pub anytime: bool,
     pub any_thread: bool,
+    pub is_local: bool,
     pub in_c: bool,
     pub in_fortran: bool,
     pub in_f08: bool,
@@ -95,17 +96,20 @@ impl Call {
 }
 
 pub fn parse(text: &str) -> Vec<Section> {
-    let mut sections: Vec<Section> = Vec::new();
+    let (mut sections, mut is_local) = (Vec::<Section>::new(), false);
     for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         if let Some((title, home)) = line.strip_prefix('[').and_then(|rest| rest.split_once("] ")) {
+            is_local = home.ends_with(" +local");
             let home = match home.strip_prefix("unsupported: ") {
                 Some(why) => Home::Unsupported { why: why.into() },
-                None => Home::Module(home.into()),
+                None => Home::Module(home.trim_end_matches(" +local").into()),
             };
             sections.push(Section { title: title.into(), home, calls: Vec::new() });
         } else {
             let section = sections.last_mut().expect("calls.txt starts with a [section]");
-            section.calls.extend(calls_of(line).into_iter().flat_map(with_large_form));
+            section.calls.extend(
+                calls_of(line).into_iter().flat_map(with_large_form).map(|it| Call { is_local, ..it }),
+            );
         }
     }
     sections
@@ -128,6 +132,7 @@ fn calls_of(line: &str) -> Vec<Call> {
         plan: None,
         anytime: false,
         any_thread: false,
+        is_local: false,
         in_c: true,
         in_fortran: true,
         in_f08: true,

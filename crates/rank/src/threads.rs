@@ -25,17 +25,18 @@ pub fn may_be_several() -> bool {
     is_multiple() && has_had_threads()
 }
 
-/// Waits for this thread's turn in the library. `None` if it needs none, or has it already.
+/// Waits for this thread's turn in the library. `None` if it needs none, or has it already. A call that `is_local` never
+/// communicates.
 #[inline(always)]
-pub fn enter() -> Option<Entry> {
+pub fn enter(is_local: bool) -> Option<Entry> {
     #[inline(never)]
-    fn enter() -> Option<Entry> {
-        if has_had_threads() {
-            regrow_interpose::share_entries();
+    fn enter(is_local: bool) -> Option<Entry> {
+        if is_local {
+            return entries::enter(Purpose::Local);
         }
-        entries::enter(Purpose::Call)
+        entries::enter_after(Purpose::Call, regrow_interpose::share_entries)
     }
-    if is_multiple() { enter() } else { None }
+    if is_multiple() { enter(is_local) } else { None }
 }
 
 /// For an error handler of the program's, which may leave by `longjmp` and never come back.
@@ -43,7 +44,7 @@ pub fn outside<T>(action: impl FnOnce() -> T) -> T {
     let has_left = entries::leave();
     let result = action();
     if has_left {
-        std::mem::forget(enter());
+        std::mem::forget(enter(false));
     }
     result
 }

@@ -37,6 +37,8 @@ const REST: Duration = Duration::from_micros(50);
 /// The thread that has entered, or zero. These two are changed under the lock of `STATE`, or by the only thread.
 static HOLDER: AtomicUsize = AtomicUsize::new(0);
 static ENTRIES: AtomicU64 = AtomicU64::new(0);
+/// Whether the holder has entered for [`Purpose::Local`].
+static IS_LOCAL: AtomicBool = AtomicBool::new(false);
 static IS_SHARED: AtomicBool = AtomicBool::new(false);
 /// Whether a thread that has something to do is waiting to enter.
 static IS_WANTED: AtomicBool = AtomicBool::new(false);
@@ -60,6 +62,9 @@ pub enum Purpose {
     /// To MPI, or on a file.
     Call,
     Reading,
+    /// A call to MPI that never communicates. It has no place in the order, since libraries make such calls under their own
+    /// locks, as mpi4py does in each collective.
+    Local,
 }
 
 /// Entries in a row by one thread.
@@ -84,6 +89,7 @@ pub struct Note {
 struct Waiter {
     thread: usize,
     name: Name,
+    is_local: bool,
     /// False if it has stepped aside, and what it waits for has not come. It then enters only if no other would.
     is_ready: bool,
     /// Nonzero once it has been told to look again.
@@ -126,14 +132,14 @@ impl State {
 
     fn next_waiter(&self) -> Option<&Waiter> {
         match self.recorded(ENTRIES.load(Relaxed)) {
-            Some(run) => self.waiters.iter().find(|it| it.name == run.thread),
+            Some(run) => self.waiters.iter().find(|it| it.is_local || it.name == run.thread),
             None => self.waiters.iter().find(|it| it.is_ready).or(self.waiters.front()),
         }
     }
 
-    fn is_next(&self, name: Name) -> bool {
+    fn is_next(&self, own: Run) -> bool {
         match self.recorded(ENTRIES.load(Relaxed)) {
-            Some(run) => run.thread == name,
+            Some(run) => run.thread == own.thread || own.purpose == Purpose::Local,
             None => match self.waiters.iter().find(|it| it.is_ready) {
                 Some(first) => first.thread == thread(),
                 None => true,
@@ -160,8 +166,9 @@ impl State {
 
     /// Says whether this thread has entered.
     fn try_to_enter(&mut self, own: Run) -> bool {
-        while HOLDER.load(Relaxed) == 0 && self.is_next(own.thread) {
+        while HOLDER.load(Relaxed) == 0 && self.is_next(own) {
             match self.recorded(ENTRIES.load(Relaxed)).map(|run| (run.purpose, run.entries)) {
+                _ if own.purpose == Purpose::Local => {}
                 Some((purpose, _)) if purpose == own.purpose => self.pass_recorded(1),
                 // The clocks notice a reading that is left out, or added.
                 Some((Purpose::Reading, left_out)) => {
@@ -169,10 +176,10 @@ impl State {
                     self.ring();
                     continue;
                 }
-                Some((Purpose::Call, _)) => {}
+                Some(_) => {}
                 None => self.note(own),
             }
-            HOLDER.store(thread(), Relaxed);
+            hold(own.purpose);
             return true;
         }
         false
@@ -291,15 +298,38 @@ pub fn share() {
 /// `None` if this thread has entered already, or is a signal handler that has interrupted Regrow.
 #[inline]
 pub fn enter(purpose: Purpose) -> Option<Entry> {
-    if is_holder() {
-        None
-    } else if has_had_threads() {
-        enter_among_threads(purpose)
-    } else {
-        HOLDER.store(thread(), Relaxed);
-        ENTRIES.store(ENTRIES.load(Relaxed) + 1, Relaxed);
-        Some(Entry(()))
+    enter_after(purpose, || {})
+}
+
+/// The same, where `prepare` runs first if there may be other threads.
+#[inline]
+pub fn enter_after(purpose: Purpose, prepare: impl FnOnce()) -> Option<Entry> {
+    // A callback of a local call may make any other, which needs its place in the order.
+    let is_nested = is_holder();
+    if is_nested && (purpose == Purpose::Local || !IS_LOCAL.load(Relaxed) || is_inside()) {
+        return None;
+    } else if is_nested {
+        leave();
     }
+    let entry = if has_had_threads() {
+        prepare();
+        enter_among_threads(purpose)?
+    } else {
+        ENTRIES.store(ENTRIES.load(Relaxed) + u64::from(purpose != Purpose::Local), Relaxed);
+        hold(purpose);
+        Entry(())
+    };
+    if is_nested {
+        std::mem::forget(entry);
+        return None;
+    }
+    Some(entry)
+}
+
+#[inline]
+fn hold(purpose: Purpose) {
+    HOLDER.store(thread(), Relaxed);
+    IS_LOCAL.store(purpose == Purpose::Local, Relaxed);
 }
 
 #[inline(never)]
@@ -350,7 +380,13 @@ fn await_entry(mut state: MutexGuard<'static, State>, purpose: Purpose, is_ready
     let own = Run { thread: name, purpose, entries: 1, absence: absence.as_millis() as u64 };
     if !(is_ready && state.try_to_enter(own)) {
         let (bell, mut stall) = (Arc::new(AtomicU32::new(0)), Stall::default());
-        state.waiters.push_back(Waiter { thread: thread(), name, is_ready, bell: bell.clone() });
+        state.waiters.push_back(Waiter {
+            thread: thread(),
+            name,
+            is_local: purpose == Purpose::Local,
+            is_ready,
+            bell: bell.clone(),
+        });
         state.ring();
         loop {
             let is_replayed = state.recorded(ENTRIES.load(Relaxed)).is_some();
@@ -409,8 +445,10 @@ fn give_up(mut state: MutexGuard<'_, State>, awaited: Run) -> MutexGuard<'_, Sta
 fn leave_among_threads() {
     let rests = with_state(|mut state| {
         HOLDER.store(0, Relaxed);
-        if is_shared() {
+        if is_shared() && !IS_LOCAL.load(Relaxed) {
             LEFT_AT.set(Some(running_time()));
+        }
+        if !state.waiters.is_empty() {
             state.ring();
         }
         std::mem::take(&mut state.rests)

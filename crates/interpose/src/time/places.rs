@@ -137,10 +137,17 @@ impl Session<'_> {
     pub(super) fn glance_from(&mut self, place: Place) -> Glance {
         let latest = self.recorder.position().0;
         let places = &mut self.outside.clocks.places;
-        let note = Note { place, is_after_wait: HAS_WAITED.load(Relaxed) && HAS_WAITED.swap(false, Relaxed) };
+        // Timing decides whether another thread's `MPI_Wtime` comes within a wait of the main one's.
+        let is_main = crate::threads::is_recorded_thread();
+        let note = Note {
+            place,
+            is_after_wait: is_main && HAS_WAITED.load(Relaxed) && HAS_WAITED.swap(false, Relaxed),
+        };
         places.learn(places.latest.place, note);
         (places.latest, places.has_recorded_wait) = (note, false);
-        set_waits_exempt(false);
+        if is_main {
+            set_waits_exempt(false);
+        }
         if places.held.take() == Some(latest) {
             if let Some(glance) = self.pass_on_to(place) {
                 return glance;

@@ -5,7 +5,7 @@ use crate::environment::{self, Phase};
 use crate::error::{self, Owner, Result, ensure};
 
 #[inline(always)]
-pub fn call<const EXCLUSIVE: bool>(
+pub fn call<const EXCLUSIVE: bool, const LOCAL: bool>(
     name: &'static &'static str,
     owner: Owner,
     implementation: impl FnOnce() -> Result<()>,
@@ -14,18 +14,18 @@ pub fn call<const EXCLUSIVE: bool>(
     if environment::phase() != Phase::Running {
         out_of_phase(name);
     }
-    anytime::<EXCLUSIVE>(name, owner, implementation, on_failure)
+    anytime::<EXCLUSIVE, LOCAL>(name, owner, implementation, on_failure)
 }
 
 #[inline(always)]
-pub fn anytime<const EXCLUSIVE: bool>(
+pub fn anytime<const EXCLUSIVE: bool, const LOCAL: bool>(
     name: &'static &'static str,
     owner: Owner,
     implementation: impl FnOnce() -> Result<()>,
     on_failure: impl FnOnce(),
 ) -> i32 {
     regrow_rank::apart_for_call(|| {
-        let _lock = if EXCLUSIVE { regrow_rank::threads::enter() } else { None };
+        let _lock = if EXCLUSIVE { regrow_rank::threads::enter(LOCAL) } else { None };
         if EXCLUSIVE {
             regrow_rank::name_call(name);
         }

@@ -22,6 +22,6 @@ pub fn comm_test_threadcomm(comm: Handle<Comm>, flag: Out) -> Result<()> {
 pub fn request_is_complete(request: Handle<Request>) -> bool {
     let mut is_complete = true;
     let ask = || complete::is_complete(request).map(|it| is_complete = it);
-    entry::call::<true>(&"MPIX_Request_is_complete", Owner::Nobody, ask, || {});
+    entry::call::<true, false>(&"MPIX_Request_is_complete", Owner::Nobody, ask, || {});
     is_complete
 }

@@ -39,7 +39,7 @@ impl Runtime {
 
     #[cold]
     pub(super) fn stepped_aside_here(&self) -> bool {
-        let outcome = entries::is_shared().then(|| self.engine.outcome_of(self.engine.position().0));
+        let outcome = crate::threads::is_multiple().then(|| self.engine.outcome_of(self.engine.position().0));
         matches!(outcome, Some(Some(Some(Outcome::Bytes(bytes)))) if bytes == MARK)
     }
 
