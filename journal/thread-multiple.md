@@ -41,6 +41,8 @@ Instructions for an `MPI_Irecv`, an `MPI_Isend` and an `MPI_Waitall` in a job of
 At first every call had its place in the order. Python then halted within five kills in three jobs of three: mpi4py asks for an attribute under one lock of its own in each collective, and in replay the wrong thread had that lock.
 Calls that never communicate are now marked `+local` in the table, and only take the lock. Handles of datatypes and groups may thus differ in replay. The same script then survived 15 kills.
 
-That run also left a needless doubt. A second thread's `MPI_Wtime` took the main thread's wait for Python's lock for its own.
+A rank that was replayed alone halted at the end of its bundle, since another thread ran out of receipts before the one that had aborted got there. Such threads now wait for 2 s.
+
+The run with Python also left a needless doubt. A second thread's `MPI_Wtime` took the main thread's wait for Python's lock for its own.
 
 The main thread's entries from before the first note were at first awaited with no limit, since nothing said how long it had stayed away. A replay that a mutex had reordered hung. The first note now has the age of the process.

@@ -663,6 +663,7 @@ impl Runtime {
             thread_notes::inherit(&receipts);
             self.signals.inherit(&receipts, &mut self.link);
             resume(&mut self.engine, &mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
+            crate::solo::hold_threads_at_end();
             crate::solo::meet_debugger();
         }
     }
@@ -692,6 +693,7 @@ impl Runtime {
     }
 
     fn stalled(&mut self, stall: Stall) -> ! {
+        crate::solo::await_other_threads();
         self.link.halt(stall.reason())
     }
 }

@@ -4,6 +4,24 @@ use regrow_shm::{Board, fd};
 use rustix::process::{PTracer, Signal};
 use std::mem::ManuallyDrop;
 use std::os::fd::{FromRawFd, OwnedFd};
+use std::time::Duration;
+
+/// How long a thread that has come to the end of the bundle leaves another to end the rank, as it did the first time.
+const LAST_WAIT: Duration = Duration::from_secs(2);
+
+/// Call as an incarnation begins.
+pub fn hold_threads_at_end() {
+    if is_solo() {
+        regrow_interpose::entries::hold_at_end(LAST_WAIT);
+    }
+}
+
+/// Call before a replay that has diverged is halted.
+pub fn await_other_threads() {
+    if crate::threads::may_be_several() && is_solo() {
+        let _ = rustix::thread::nanosleep(&LAST_WAIT.try_into().expect("it is short"));
+    }
+}
 
 pub fn is_solo() -> bool {
     Board::inherited().is_some_and(|board| board.solo().is_some())

@@ -109,6 +109,8 @@ struct State {
     /// How long the holder had stayed away, and whether it is to rest as it leaves.
     absence: Duration,
     rests: bool,
+    /// For a rank that is replayed alone: how long threads are held at the end of the record, and when that began.
+    last_wait: (Duration, Option<Duration>),
 }
 
 impl State {
@@ -122,6 +124,7 @@ impl State {
         began: Duration::ZERO,
         absence: Duration::ZERO,
         rests: false,
+        last_wait: (Duration::ZERO, None),
     };
 
     /// The entry that the record has after so many.
@@ -139,7 +142,8 @@ impl State {
 
     fn is_next(&self, own: Run) -> bool {
         match self.recorded(ENTRIES.load(Relaxed)) {
-            Some(run) => run.thread == own.thread || own.purpose == Purpose::Local,
+            _ if own.purpose == Purpose::Local => true,
+            Some(run) => run.thread == own.thread,
             None => match self.waiters.iter().find(|it| it.is_ready) {
                 Some(first) => first.thread == thread(),
                 None => true,
@@ -177,12 +181,18 @@ impl State {
                     continue;
                 }
                 Some(_) => {}
+                None if self.is_held_at_end() => return false,
                 None => self.note(own),
             }
             hold(own.purpose);
             return true;
         }
         false
+    }
+
+    fn is_held_at_end(&mut self) -> bool {
+        let (wait, since) = &mut self.last_wait;
+        is_shared() && !wait.is_zero() && running_time() < *since.get_or_insert_with(running_time) + *wait
     }
 
     fn note(&mut self, own: Run) {
@@ -357,6 +367,11 @@ pub fn rouse(thread: usize) {
         state.waiters.extend(waiter.map(|it| Waiter { is_ready: true, ..it }));
         state.ring();
     })
+}
+
+/// Call when the rank is replayed alone. The thread that ended it must get there before another runs out of receipts.
+pub fn hold_at_end(wait: Duration) {
+    with_state(|mut state| state.last_wait = (wait, None))
 }
 
 /// Call when the rank has polled in vain for long.
