@@ -21,7 +21,7 @@ pub const LONG_COPY: usize = 2 << 10;
 /// Extends a sum, which starts at zero, so that it does not matter how the bytes are cut into pieces.
 #[inline]
 pub fn crc(so_far: u64, bytes: &[u8]) -> u64 {
-    let has_lines = || is_x86_feature_detected!("vpclmulqdq") && is_x86_feature_detected!("avx512f");
+    let has_lines = || is_x86_feature_detected!("vpclmulqdq") && is_x86_feature_detected!("avx2");
     // SAFETY: the processor has the instructions that each needs.
     unsafe {
         if (2 * LINE..LONG_BY_LINES).contains(&bytes.len()) && has_lines() {
@@ -143,27 +143,28 @@ fn by_blocks(state: u64, bytes: &[u8]) -> u64 {
     state_after(sum) ^ _mm_cvtsi128_si64(carried) as u64
 }
 
-#[target_feature(enable = "avx512f,vpclmulqdq")]
+/// A line takes two registers, since many processors that have this instruction lack AVX-512.
+#[target_feature(enable = "avx2,vpclmulqdq")]
 fn by_lines(state: u64, bytes: &[u8]) -> u64 {
     let (head, lines) = bytes.as_rchunks::<LINE>();
     let (sum, carried) = fold(state, head);
-    let mut sums = _mm512_inserti32x4::<3>(_mm512_setzero_si512(), sum);
-    let mut carried = _mm512_zextsi128_si512(carried);
+    let zero = _mm256_setzero_si256();
+    let (mut first, mut second) = (zero, _mm256_inserti128_si256::<1>(zero, sum));
+    let mut carried = _mm256_zextsi128_si256(carried);
     let moved = |sums, factors, next| {
-        let low = _mm512_xor_si512(_mm512_clmulepi64_epi128::<0x00>(sums, factors), next);
-        _mm512_xor_si512(low, _mm512_clmulepi64_epi128::<0x11>(sums, factors))
+        let factors = _mm256_broadcastsi128_si256(factors);
+        let low = _mm256_xor_si256(_mm256_clmulepi64_epi128::<0x00>(sums, factors), next);
+        _mm256_xor_si256(low, _mm256_clmulepi64_epi128::<0x11>(sums, factors))
     };
     for line in lines {
-        // SAFETY: a line is as long as the register.
-        let next = _mm512_xor_si512(unsafe { _mm512_loadu_si512(line.as_ptr().cast()) }, carried);
-        (sums, carried) =
-            (moved(sums, _mm512_broadcast_i32x4(factors::<512>()), next), _mm512_setzero_si512());
+        // SAFETY: a line is as long as two registers.
+        let next = [0, LINE / 2].map(|at| unsafe { _mm256_loadu_si256(line.as_ptr().add(at).cast()) });
+        first = moved(first, factors::<512>(), _mm256_xor_si256(next[0], carried));
+        (second, carried) = (moved(second, factors::<512>(), next[1]), zero);
     }
-    let to_last = _mm512_inserti32x4::<1>(_mm512_zextsi128_si512(factors::<384>()), factors::<256>());
-    let to_last = _mm512_inserti32x4::<2>(to_last, factors::<128>());
-    let sums = moved(sums, to_last, _mm512_maskz_mov_epi64(0xc0, sums));
-    let sums = _mm256_xor_si256(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
-    state_after(_mm_xor_si128(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums)))
+    let sums = moved(first, factors::<256>(), second);
+    let last = _mm256_zextsi128_si256(_mm256_extracti128_si256::<1>(sums));
+    state_after(_mm256_castsi256_si128(moved(sums, factors::<128>(), last)))
 }
 
 /// Gives one block with the remainder of all the bytes, and what they have not covered of the state. That belongs to whatever
