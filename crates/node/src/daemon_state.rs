@@ -63,6 +63,8 @@ pub struct DaemonState {
     pub leases_end: Time,
     pub roster: Arc<Roster>,
     pub cores: Cores,
+    /// See [`for_ticks`](crate::cores::for_ticks).
+    pub core_for_ticks: Option<u32>,
     pub binder: Option<crate::binding::Binder>,
     pub rank_processes: BTreeMap<Rank, RankProcess>,
     pub fetched: BTreeMap<Rank, Fetched>,
@@ -361,7 +363,7 @@ impl RankProcesses for DaemonIo<'_> {
         match RankProcess::start(&spawn_config, incarnation_id, fetched.as_ref(), receipts) {
             Ok(rank_process) => {
                 tracing::debug!("starts {incarnation_id:?} from {checkpoint:?}");
-                rank_process.link.set_spin(state.cores.rank_spin());
+                state.cores.tell(&rank_process, state.me, &state.roster);
                 rank_process.board.set_failed_ids(&state.failed_ids);
                 state.rank_processes.insert(incarnation_id.rank, rank_process);
                 true

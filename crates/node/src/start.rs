@@ -224,6 +224,7 @@ pub fn start(
             leases_end: Default::default(),
             roster: Arc::default(),
             cores: Cores::Shared,
+            core_for_ticks: None,
             binder: crate::binding::Binder::of(description, blocking)?,
             rank_processes: BTreeMap::new(),
             fetched: BTreeMap::new(),

@@ -1,117 +1,103 @@
-//! Brings a rank back to its core, if the scheduler has put it on another rank's.
+//! Brings a rank back to its own core, if the scheduler has put it on another rank's.
 //!
 //! Where ranks have every core, one that has to give way to its daemon is often moved in with a neighbour. The core that it has
 //! left is free a moment later, but the scheduler takes tens of milliseconds to notice, and the whole job goes at half speed.
-//! So a rank that has just been moved, and keeps finding its new core in use, tries the old one. It is bound only on the way there.
-//! See journal/short-path.md.
+//! So the daemons give each rank a core that is no other's. Of two ranks on one core, at least one is then in the wrong place,
+//! and knows where to go. It is bound only on the way there, so its threads and children have all the cores. See journal/binding.md.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity, sched_yield};
+use std::ops::Range;
 use std::time::Duration;
 
 /// An offer of the core that takes this long has been accepted.
 const TURN: Duration = Duration::from_micros(30);
-/// So many in a row show a rank there. A daemon needs fewer.
-const TURNS: u32 = 3;
-/// Turns that are further apart are not in a row.
-const APART: Duration = Duration::from_millis(10);
-/// After this long, the old core is no more likely to be free than any other.
-const LATELY: Duration = Duration::from_millis(100);
-/// The second undoes the first, if that has been no better.
-const RETURNS: u32 = 2;
+/// Something else may have the rank's own core for good. So the time between returns doubles while they follow each other at once.
+const PAUSE: Range<Duration> = Duration::from_micros(500)..Duration::from_secs(2);
+/// A return that is this many pauses after the last one starts afresh.
+const PAUSES_TO_FORGET: u32 = 16;
 
 #[derive(Default)]
 pub struct Displacement {
-    core: Option<usize>,
-    /// The core that the rank was on before, and when the scheduler moved it.
-    left: Option<(usize, Duration)>,
-    returns: u32,
-    turns: u32,
-    latest_turn: Duration,
+    /// When the rank last went to its core. `None` until it has had one.
+    returned: Option<Duration>,
+    pause: Duration,
 }
 
 impl Displacement {
-    /// Call as a wait begins.
+    /// Call as a wait begins. The first takes the rank to its core in any case, so that its memory comes to lie near that.
     #[inline]
-    pub fn look(&mut self, now: Duration) {
-        self.note_core(sched_getcpu(), now);
-    }
-
-    /// Lets others have the core, from `now`. The rank `may_return` unless there are more ranks than cores.
-    pub fn offer_core(&mut self, now: Duration, may_return: bool) {
-        sched_yield();
-        if let Some(core) = self.after_offer(sched_getcpu(), now, crate::clock()).filter(|_| may_return) {
+    pub fn settle(&mut self, own_core: Option<usize>, now: Duration) {
+        if let (None, Some(core)) = (self.returned, own_core) {
+            self.returned = Some(now);
             visit(core);
-            self.core = Some(sched_getcpu());
         }
     }
 
-    /// Says whether it is another than before.
-    #[inline]
-    fn note_core(&mut self, core: usize, now: Duration) -> bool {
-        let left = self.core.replace(core).filter(|&earlier| earlier != core);
-        if let Some(left) = left {
-            (self.left, self.returns, self.turns) = (Some((left, now)), 0, 0);
+    /// Lets others have the core, from `now`.
+    pub fn offer_core(&mut self, own_core: Option<usize>, now: Duration) {
+        sched_yield();
+        if let Some(core) = own_core.filter(|&core| core != sched_getcpu())
+            && self.should_return(now..crate::clock())
+        {
+            visit(core);
         }
-        left.is_some()
     }
 
-    /// The core to go to, if any.
-    fn after_offer(&mut self, core: usize, offered: Duration, now: Duration) -> Option<usize> {
-        if self.note_core(core, now) || now < offered + TURN {
-            return None;
+    /// Call after an offer of a core that is not the rank's own.
+    fn should_return(&mut self, offer: Range<Duration>) -> bool {
+        let since = offer.end.saturating_sub(self.returned.unwrap_or_default());
+        if offer.end < offer.start + TURN || since < self.pause {
+            return false;
         }
-        let is_in_a_row = offered < std::mem::replace(&mut self.latest_turn, now) + APART;
-        self.turns = if is_in_a_row { self.turns.saturating_add(1) } else { 1 };
-        let (old, moved) = self.left.filter(|_| self.turns >= TURNS && self.returns < RETURNS)?;
-        (now < moved + LATELY).then(|| {
-            (self.left, self.returns, self.turns) = (Some((core, moved)), self.returns + 1, 0);
-            old
-        })
+        let pause = if since < PAUSES_TO_FORGET * self.pause { 2 * self.pause } else { Duration::ZERO };
+        (self.returned, self.pause) = (Some(offer.end), pause.clamp(PAUSE.start, PAUSE.end));
+        true
     }
 }
 
-/// Moves this thread to a core that it is allowed, and leaves it allowed the same ones as before.
 #[cold]
 fn visit(core: usize) {
-    let Ok(allowed) = sched_getaffinity(None) else { return };
-    if core < CpuSet::MAX_CPU && allowed.is_set(core) {
-        let mut only = CpuSet::new();
-        only.set(core);
-        // Somebody else may bind it while it waits for that core.
-        if sched_setaffinity(None, &only).is_ok() && sched_getaffinity(None) == Ok(only) {
-            let _ = sched_setaffinity(None, &allowed);
-        }
+    on_core(core, || ());
+}
+
+/// Runs `action` on that core if this thread is allowed it, and leaves it allowed the same ones as before.
+pub fn on_core<T>(core: usize, action: impl FnOnce() -> T) -> T {
+    let allowed = sched_getaffinity(None).ok().filter(|it| core < CpuSet::MAX_CPU && it.is_set(core));
+    let Some(allowed) = allowed else { return action() };
+    let mut only = CpuSet::new();
+    only.set(core);
+    let _ = sched_setaffinity(None, &only);
+    let result = action();
+    // Somebody else may have bound it meanwhile.
+    if sched_getaffinity(None) == Ok(only) {
+        let _ = sched_setaffinity(None, &allowed);
     }
+    result
 }
 
 #[cfg(all(test, not(loom)))]
 mod tests {
     use super::*;
 
-    const MS: fn(u64) -> Duration = Duration::from_millis;
-
-    /// The cores to which a rank goes that was moved from 1 to 2 at time zero, if its offers at these times are all accepted.
-    fn returns(offers: impl Iterator<Item = u64>) -> Vec<usize> {
-        let mut rank = Displacement { core: Some(1), ..Displacement::default() };
-        rank.note_core(2, Duration::ZERO);
-        let mut offer = |at| {
-            let to = rank.after_offer(rank.core?, MS(at), MS(at) + 4 * TURN)?;
-            rank.core = Some(to);
-            Some(to)
-        };
-        offers.filter_map(&mut offer).collect()
+    /// How often a rank returns whose offers at these milliseconds each take so long.
+    fn returns(offers: impl Iterator<Item = u64>, len: Duration) -> usize {
+        let mut rank = Displacement::default();
+        offers.map(Duration::from_millis).filter(|&at| rank.should_return(at..at + len)).count()
     }
 
     #[test]
-    fn a_rank_that_was_moved_in_with_another_goes_back_and_gives_up_if_that_is_no_better() {
-        assert_eq!(returns(0..4), [1]);
-        assert_eq!(returns(0..1000), [1, 2]);
+    fn a_rank_that_is_moved_in_with_another_at_each_tick_goes_back_each_time() {
+        assert_eq!(returns((0..10_000).step_by(100), 4 * TURN), 100);
     }
 
     #[test]
-    fn a_rank_stays_if_its_core_is_seldom_wanted_or_it_was_moved_long_ago() {
-        assert_eq!(returns((0..100).step_by(20)), []);
-        assert_eq!(returns(100..200), []);
+    fn a_rank_stays_on_a_core_that_nothing_else_wants() {
+        assert_eq!(returns(0..10_000, TURN / 10), 0);
+    }
+
+    #[test]
+    fn a_rank_that_is_driven_from_its_core_again_and_again_seldom_goes_back() {
+        assert!((5..20).contains(&returns(0..10_000, 4 * TURN)));
     }
 
     #[test]

@@ -50,7 +50,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow26");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow27");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +90,8 @@ pub struct FromDaemon {
     pub inbox_is_full: AtomicU32,
     /// How many microseconds a waiting rank keeps looking, and offering its core to others, before it sleeps.
     pub spin: AtomicU32,
+    /// One more than the number of the rank's [own core](crate::displacement), or zero if it has none.
+    pub own_core: AtomicU32,
     /// How many microseconds it usually costs that a receipt holds a send, or zero before the first.
     pub cost_of_hold: AtomicU32,
     /// How many of those the daemon takes to have it saved.

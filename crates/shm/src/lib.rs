@@ -50,6 +50,7 @@ pub use carrying::marks::create as create_marks;
 pub use carrying::reader::RingReader;
 pub use carrying::ring::LARGEST as LARGEST_RING;
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
+pub use displacement::on_core;
 pub use holds::{Counts, Hold, Moment};
 pub use home::{FirstIds, HOME_FILES, Home};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};

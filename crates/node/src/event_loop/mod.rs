@@ -255,7 +255,13 @@ impl EventLoop {
         } else if !has_backlog && !has_worked {
             std::thread::yield_now();
         }
-        match self.poll.poll(&mut self.events, Some(timeout)) {
+        let mut poll = || self.poll.poll(&mut self.events, Some(timeout));
+        // Whatever the loop starts would inherit a binding, so that lasts only for the sleep.
+        let polled = match self.state.core_for_ticks.filter(|_| is_calm && !timeout.is_zero()) {
+            Some(core) => regrow_shm::on_core(core as usize, poll),
+            None => poll(),
+        };
+        match polled {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }

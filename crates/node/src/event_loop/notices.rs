@@ -91,10 +91,10 @@ impl EventLoop {
         let ranks_here = own_disks::ranks_here(self.state.me, &self.view.roster);
         self.state.rank_processes.values().for_each(|it| own_disks::note_ranks_here(&it.board, ranks_here));
         self.state.cores = Cores::of(self.state.me, &self.view.roster);
-        self.state
-            .rank_processes
-            .values()
-            .for_each(|rank_process| rank_process.link.set_spin(self.state.cores.rank_spin()));
+        self.state.core_for_ticks = crate::cores::for_ticks(self.state.me, &self.view.roster);
+        for rank_process in self.state.rank_processes.values() {
+            self.state.cores.tell(rank_process, self.state.me, &self.view.roster);
+        }
         self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
         for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
             self.peers.forget(id);

@@ -16,8 +16,6 @@ const POLLS_OF_A_WAIT: u32 = 2;
 const LONG_WAIT: Duration = Duration::from_millis(100);
 const POLLS_OF_A_LONG_WAIT: u32 = 1000;
 
-/// A daemon allows so long a spin only if each rank can have a core.
-const SPIN_ON_OWN_CORE: Duration = Duration::from_millis(1);
 const LOOKS_AT_RINGS: usize = 16;
 /// The longest sleep of a rank that may not be woken for a message which is being written.
 const NAP: Duration = Duration::from_micros(200);
@@ -144,7 +142,7 @@ impl RankEnd {
         self.set_away(!serves_lanes && self.sending.is_stuck());
         self.wake_daemon();
         self.header().waits[awaited].start(began);
-        self.displacement.look(began);
+        self.displacement.settle(self.own_core(), began);
         let (is_in_time, ended) = self.spin_then_sleep(began, deadline, serves_lanes, is_ready);
         self.header().waits[awaited].stop(ended.unwrap_or_else(crate::clock));
         is_in_time
@@ -191,8 +189,12 @@ impl RankEnd {
 
     /// For a rank that has looked in vain until `now`.
     pub fn offer_core(&mut self, now: Duration) {
-        let spin = Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
-        self.displacement.offer_core(now, spin >= SPIN_ON_OWN_CORE);
+        self.displacement.offer_core(self.own_core(), now);
+    }
+
+    #[inline]
+    fn own_core(&self) -> Option<usize> {
+        (self.header().from_daemon.own_core.load(Relaxed) as usize).checked_sub(1)
     }
 
     /// A whole look takes several times as long as one at the rings, and a message would have to wait for its end.
@@ -215,7 +217,7 @@ impl RankEnd {
         // A lane that is new since then would not wake it.
         if !is_ready(self) && self.lane_changes == lane_changes {
             let sockets = if serves_lanes { self.receiving.polled() } else { &[] };
-            sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, most, sockets);
+            sync::sleep_while(&self.mapping.header().rank_doorbell.0, ASLEEP, most, sockets);
         }
         self.header().rank_doorbell.rise();
         self.receiving.rise();
