@@ -45,6 +45,7 @@ struct Scratch {
     latest_frames: Vec<u64>,
     frames: u64,
     news: Vec<u8>,
+    encoded: Vec<u8>,
     /// Where the rank's own receipts that were staged end.
     own_end: u64,
     staged: Vec<Staged>,
@@ -124,21 +125,20 @@ impl Carrier {
     pub fn note_report(&mut self, report: &Report) {
         let (Report::Receipt(receipt) | Report::Carried(receipt)) = report else { return };
         let is_observation = matches!(report, Report::Carried(_)) && receipt.holds_sends();
-        self.add_own(|bytes| receipt.encode(bytes), is_observation);
+        let mut encoded = std::mem::take(&mut self.scratch.encoded);
+        encoded.clear();
+        receipt.encode(&mut encoded);
+        self.note_encoded(&encoded, is_observation);
+        self.scratch.encoded = encoded;
     }
 
     /// The same, for a receipt that has been encoded already.
     #[inline]
     pub fn note_encoded(&mut self, receipt: &[u8], is_observation: bool) {
-        self.add_own(|bytes| bytes.extend_from_slice(receipt), is_observation);
-    }
-
-    #[inline]
-    fn add_own(&mut self, encode: impl FnOnce(&mut Vec<u8>), is_observation: bool) {
         let own = &mut self.table[OWN];
         if self.settings.mode != Mode::Daemon {
             own.trim();
-            encode(&mut own.bytes);
+            own.bytes.extend_from_slice(receipt);
         }
         let made = own.filled();
         if made - own.start.max(own.end) > self.settings.bounds.frame {

@@ -4,6 +4,7 @@ use super::entry::Holders;
 use super::{Entry, Holder, Settings};
 use crate::IncarnationId;
 use crate::roster::CHASSIS;
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::ops::{Index, IndexMut, Range};
 
@@ -11,6 +12,7 @@ use std::ops::{Index, IndexMut, Range};
 pub type Slot = u32;
 /// That of the rank's own receipts.
 pub const OWN: Slot = 0;
+const IN_ROW: usize = 48;
 const NONE: Slot = Slot::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -21,12 +23,13 @@ pub struct Row {
     pub end: u64,
     /// The position of the first of `bytes`, which may go on beyond `end`.
     pub start: u64,
-    pub bytes: Vec<u8>,
+    /// Like the holders, a few lie in the row itself, since a large job's table is in no cache.
+    pub bytes: SmallVec<[u8; IN_ROW]>,
     /// The cursor that follows its latest growth.
     pub changed: u64,
     /// Up to k-2 other machines that have all from `safe` to `end`. With this one and the next, that is enough.
     /// Where a chassis is presumed they are the farthest, and at least one.
-    others: Vec<[u8; 2]>,
+    others: SmallVec<[[u8; 2]; 8]>,
     /// Whether a machine in another rack has that much.
     is_spread: bool,
 }
@@ -93,8 +96,8 @@ impl Row {
             end: 0,
             start: 0,
             changed: 0,
-            bytes: Vec::new(),
-            others: Vec::new(),
+            bytes: SmallVec::new(),
+            others: SmallVec::new(),
             is_spread: false,
         }
     }
@@ -118,7 +121,7 @@ impl Row {
         if dead >= self.bytes.len() as u64 {
             self.bytes.clear();
             self.start += dead;
-        } else if dead > 256.max(self.bytes.len() as u64 / 2) {
+        } else if dead > (IN_ROW.max(self.bytes.len()) / 2) as u64 {
             self.bytes.drain(..dead as usize);
             self.start += dead;
         }
