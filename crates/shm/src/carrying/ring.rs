@@ -23,6 +23,8 @@ pub const HEADER: usize = 4 << 10;
 pub const LARGEST: usize = 32 << 20;
 const PREFIX: usize = 8;
 const IS_SUMMARY: u64 = 1 << 31;
+/// The ring gets its pages this much at a time. Ranks would take their faults in different steps, and all wait for each.
+const BATCH: u64 = 64 << 10;
 
 /// The word with the ring's end also counts the seals, and has a bit for a ring that is closed for good.
 const SEAL: u64 = 1 << 50;
@@ -135,6 +137,9 @@ impl KeptRing {
             match from_rank.end.compare_exchange(word, word + len, AcqRel, Acquire) {
                 Ok(_) => {
                     self.prefetch(start + len);
+                    if start / BATCH != (start + len) / BATCH {
+                        self.back_next_batch(start + len);
+                    }
                     return Ok(start..start + len);
                 }
                 Err(sealed) => word = sealed,
@@ -191,6 +196,16 @@ impl KeptRing {
             if wrapped > 0 {
                 second.copy_from_nonoverlapping(bytes[before_end..].as_ptr(), wrapped);
             }
+        }
+    }
+
+    #[cold]
+    fn back_next_batch(&self, position: u64) {
+        let start = position / BATCH * BATCH;
+        if start + BATCH <= self.capacity() {
+            let [(pages, len), _] = self.parts(start, BATCH as usize);
+            // SAFETY: `parts` stays within the mapping, and this advice changes no byte.
+            unsafe { regrow_huge_pages::advise(pages, len, libc::MADV_POPULATE_WRITE) };
         }
     }
 
