@@ -80,6 +80,8 @@ pub struct Stream {
 struct Header {
     outlets: Pages<[Outlet; MOST_STREAMS]>,
     state: Line<AtomicU32>,
+    /// Nonzero if the latest record came as a datagram.
+    is_in_run: Line<AtomicU32>,
     /// The lock on the socket, which counts and is odd while held, and the length of each [`Path`]'s unfinished record.
     reading: Line<[AtomicU64; 3]>,
     /// What has been taken that the sender has not been told of, as datagrams are counted, and the bytes of all that have arrived.
@@ -204,6 +206,19 @@ impl LaneMemory {
 
     pub(super) fn replies(&self) -> &AtomicU64 {
         &self.header().replies.0
+    }
+
+    #[inline]
+    pub(super) fn is_in_run(&self) -> bool {
+        self.header().is_in_run.0.load(Relaxed) != 0
+    }
+
+    /// Each look reads that line, so it is written only for a change.
+    #[inline]
+    pub(super) fn set_in_run(&self, is_in_run: bool) {
+        if self.is_in_run() != is_in_run {
+            self.header().is_in_run.0.store(is_in_run.into(), Relaxed);
+        }
     }
 
     /// For a receiver. An outlet has no checksum, and a daemon that believed a wild one would let replay wait for bytes

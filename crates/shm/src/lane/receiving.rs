@@ -21,6 +21,9 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 const LONG_READ: usize = 8 << 10;
 /// Beyond this the processor fetches ahead by itself.
 const MOST_PREFETCHED: u64 = 2 << 10;
+/// A poll takes as long as its sockets are many, and a connection has nothing until its run of datagrams ends.
+/// So it is left out of this many polls in a row.
+const QUICK_POLLS: u32 = 7;
 
 struct Lane {
     source: Rank,
@@ -52,9 +55,11 @@ pub struct IncomingLanes {
     fetched: usize,
     pub merger: Merger,
     buffer: Vec<u8>,
-    /// The sockets that are still open, and the lane of each.
+    /// The sockets of the latest poll. For each, its lane and its place among that lane's sockets.
     polled: Vec<PollFd<'static>>,
-    polled_lanes: Vec<usize>,
+    polled_lanes: Vec<(usize, usize)>,
+    /// How many more polls may leave out the connections of lanes that are in a run of datagrams.
+    quick_polls: u32,
     /// Sockets of other kinds, which are polled after those.
     others: Vec<PollFd<'static>>,
     is_poll_refused: bool,
@@ -73,6 +78,7 @@ impl IncomingLanes {
             buffer: Vec::new(),
             polled: Vec::new(),
             polled_lanes: Vec::new(),
+            quick_polls: 0,
             others: Vec::new(),
             is_poll_refused: false,
             with_windows: Vec::new(),
@@ -169,19 +175,28 @@ impl IncomingLanes {
     }
 
     fn list_sockets(&mut self) {
-        let open = self.lanes.iter().enumerate().flat_map(|(index, lane)| {
-            let polled = |it: &Socket| PollFd::from_borrowed_fd(fd::inherited(it.number()), PollFlags::IN);
-            lane.inflow
-                .iter()
-                .flat_map(|it| it.polled(&lane.memory))
-                .map(move |socket| (polled(socket), index))
-        });
-        (self.polled, self.polled_lanes) = open.unzip();
-        self.polled.extend_from_slice(&self.others);
+        self.quick_polls = 0;
+        self.list_for_poll();
         let has_windows =
             |&index: &usize| self.lanes[index].inflow.as_ref().is_some_and(Inflow::may_have_windows);
         let with_windows = (0..self.lanes.len()).filter(has_windows);
-        self.with_windows = with_windows.map(|index| (index, self.polled_lanes.contains(&index))).collect();
+        let is_polled = |index| self.polled_lanes.iter().any(|&(lane, _)| lane == index);
+        self.with_windows = with_windows.map(|index| (index, is_polled(index))).collect();
+    }
+
+    #[inline]
+    fn list_for_poll(&mut self) {
+        self.polled.clear();
+        self.polled_lanes.clear();
+        for (index, Lane { inflow, memory, .. }) in self.lanes.iter().enumerate() {
+            let Some(inflow) = inflow else { continue };
+            let is_quick = self.quick_polls > 0 && inflow.sockets()[1].is_some() && memory.is_in_run();
+            for (place, socket) in inflow.polled(memory).enumerate().skip(is_quick.into()) {
+                self.polled.push(PollFd::from_borrowed_fd(fd::inherited(socket.number()), PollFlags::IN));
+                self.polled_lanes.push((index, place));
+            }
+        }
+        self.polled.extend_from_slice(&self.others);
     }
 
     /// Has these polled too, in place of any before, so that a look stays one system call.
@@ -294,11 +309,16 @@ impl IncomingLanes {
         if self.polled.is_empty() {
             return;
         }
+        // A list for the first quick poll does for the others.
+        if self.quick_polls.is_multiple_of(QUICK_POLLS) {
+            self.list_for_poll();
+        }
+        self.quick_polls = self.quick_polls.checked_sub(1).unwrap_or(QUICK_POLLS);
         // It fails if the program has lowered its limit on descriptors below their number, and then all are tried.
         let ready = rustix::event::poll(&mut self.polled, Some(&Timespec::default()));
         self.is_poll_refused = ready.is_err();
         if !matches!(ready, Ok(1..)) {
-            let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
+            let mut lanes = self.polled_lanes.iter().map(|&(index, _)| &self.lanes[index]);
             lanes.find(|lane| lane.owes_credit()).into_iter().for_each(Lane::tell_credit);
         }
         if ready == Ok(0) {
@@ -306,10 +326,11 @@ impl IncomingLanes {
         }
         let mut has_ended = false;
         let mut are_ready = self.polled.iter().map(|it| ready.is_err() || !it.revents().is_empty());
-        for sockets in self.polled_lanes.chunk_by(usize::eq) {
-            let ready = [0, 1].map(|it| it < sockets.len() && are_ready.next() == Some(true));
+        for sockets in self.polled_lanes.chunk_by(|one, other| one.0 == other.0) {
+            let mut ready = [false; 2];
+            sockets.iter().for_each(|&(_, place)| ready[place] = are_ready.next() == Some(true));
             if ready != [false; 2] {
-                has_ended |= self.lanes[sockets[0]].read_sockets(ready, &mut self.buffer).is_err();
+                has_ended |= self.lanes[sockets[0].0].read_sockets(ready, &mut self.buffer).is_err();
             }
         }
         if has_ended {
@@ -328,7 +349,14 @@ impl IncomingLanes {
         self.lanes.iter().for_each(|lane| lane.memory.stream(lane.index).receiver.rise());
     }
 
-    pub fn polled(&self) -> &[PollFd<'static>] {
+    pub fn has_sockets(&self) -> bool {
+        !self.polled.is_empty()
+    }
+
+    /// All that are still open.
+    pub fn polled(&mut self) -> &[PollFd<'static>] {
+        self.quick_polls = 0;
+        self.list_for_poll();
         &self.polled
     }
 }

@@ -200,7 +200,7 @@ impl RankEnd {
     /// A whole look takes several times as long as one at the rings, and a message would have to wait for its end.
     #[inline]
     fn watch_rings(&mut self) {
-        for _ in 0..if self.receiving.polled().is_empty() { LOOKS_AT_RINGS } else { 1 } {
+        for _ in 0..if self.receiving.has_sockets() { 1 } else { LOOKS_AT_RINGS } {
             if self.receiving.has_mail() || self.receiving.has_mail_in_window() {
                 return;
             }

@@ -109,6 +109,8 @@ impl Inflow {
             let mut sorter =
                 Sorter { memory, rings, own: *own, aside: aside(), stirred: 0, has_failed: false };
             // Datagrams would be out of turn before the connection's bytes. Any that those repeat are counted before the next confirmation.
+            // A poll may have left the connection out, in the belief that a run was still going on.
+            let is_stream_ready = is_stream_ready || are_datagrams_ready && !memory.is_in_run();
             let is_stream_empty = !is_stream_ready || sorter.read_stream(socket, reading, buffer);
             if let Some(datagrams) = datagrams.as_ref().filter(|_| are_datagrams_ready && is_stream_empty) {
                 sorter.read_datagrams(socket, datagrams, reading, buffer);
@@ -168,6 +170,7 @@ impl Sorter<'_> {
         if records::taken(memory) != before {
             reading.drop_unfinished(Path::Datagrams);
         }
+        memory.set_in_run(false);
         // A run of datagrams has ended, and its sender begins no other until it has heard how that went.
         if (1..WINDOW / 2).contains(&memory.unconfirmed().load(Relaxed)) {
             memory.unconfirmed().store(WINDOW / 2, Relaxed);
@@ -199,6 +202,7 @@ impl Sorter<'_> {
                 };
                 add(memory.arrived(), rest.start as u64);
                 if is_new {
+                    memory.set_in_run(true);
                     return rest;
                 }
                 end = rest.len();
@@ -233,14 +237,16 @@ impl Sorter<'_> {
             }
             (_, None) => record.open()?,
         };
+        let mut staged = 0;
         while let Some(header) = frames.first_chunk::<HEADER>() {
             let Ok(Some(frame)) = Frame::split_off(&mut frames, rings.streams()) else { break };
             stir(rings, frame.streams());
-            *has_failed |= rings.push(header, &frame, skipped, memory).is_err();
+            *has_failed |= rings.push(header, &frame, skipped, &mut staged, memory).is_err();
             if *has_failed {
                 break;
             }
         }
+        rings.publish(staged, memory);
         *has_failed |= !frames.is_empty();
         if *has_failed { Err(Corrupt) } else { Ok(()) }
     }

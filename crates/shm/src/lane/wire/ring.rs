@@ -57,24 +57,40 @@ impl Rings {
     }
 
     /// Copies a frame to the ring of each stream that it is for, but for those that have a bit in `skipped`.
+    ///
+    /// A reader that saw a carried frame by itself would take the ring's lines just before they are written again. So that waits
+    /// for the next frame, and meanwhile its streams have bits in `staged`. Those that are left must be [published](Self::publish).
     #[inline(always)]
     pub fn push(
         &mut self,
         header: &[u8; HEADER],
         frame: &Frame,
         skipped: u64,
+        staged: &mut u64,
         memory: &LaneMemory,
     ) -> Result<(), Broken> {
         for index in each(frame.streams()) {
             let shared = memory.stream(index);
             if skipped >> index & 1 == 0 {
-                self.writer(index, memory).push([header, frame.bytes]).then_some(()).ok_or(Broken)?;
+                let ring = self.writer(index, memory);
+                ring.stage([header, frame.bytes]).then_some(()).ok_or(Broken)?;
+                *staged |= 1 << index;
+                if frame.stream != CARRIED {
+                    ring.publish();
+                    *staged ^= 1 << index;
+                }
             }
             if frame.is_widening() {
                 shared.widen();
             }
         }
         Ok(())
+    }
+
+    #[inline]
+    pub fn publish(&mut self, streams: u64, memory: &LaneMemory) {
+        each(streams)
+            .for_each(|index| self.0[index].0[usize::from(memory.stream(index).is_wide())].publish());
     }
 
     /// Publishes a piece together with the carried frame that it follows. The piece must have been claimed since the last fence.
@@ -116,7 +132,11 @@ impl Wire for Rings {
         memory: &LaneMemory,
     ) -> Result<(), Broken> {
         frames.try_for_each(|frame| {
-            self.push(&frame.header(), &frame, 0, memory).map(|()| self.wake(frame.streams(), memory))
+            let mut staged = 0;
+            self.push(&frame.header(), &frame, 0, &mut staged, memory)?;
+            self.publish(staged, memory);
+            self.wake(frame.streams(), memory);
+            Ok(())
         })
     }
 
