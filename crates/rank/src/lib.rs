@@ -6,6 +6,7 @@
 //! `regrow_interpose` diverts here from the C library.
 
 mod abort;
+mod annex;
 mod call_name;
 mod checkpoint;
 mod foreign_launcher;
@@ -30,7 +31,7 @@ pub use leaving::send_unless_finalized;
 pub use program_buffer::Scattered;
 pub use regrow_interpose::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, ONE_SIDED, OneSided, Pattern, Payload, Request, Status};
-pub use runtime::{Server, end_call};
+pub use runtime::Server;
 pub use stack::{allow_trampolines, apart, apart_for_call, wipe_for_callback};
 
 use program_buffer::{Outgoing, ProgramBuffer};
@@ -235,4 +236,11 @@ fn ask(requests: &[Request], how_many: HowMany, probe: Option<Pattern>) -> Answe
 
 fn await_answer(requests: &[Request], how_many: HowMany, probe: Option<Pattern>) -> Option<Answer> {
     until_other_threads(|runtime| runtime.ask(Query { requests, how_many, probe, blocking: true }))
+}
+
+/// Call before returning to the program.
+#[inline]
+pub fn end_call() {
+    runtime::end_call();
+    annex::load_if_due();
 }

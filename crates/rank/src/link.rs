@@ -18,7 +18,10 @@ pub enum Link {
 impl Link {
     pub fn open() -> Link {
         match RankEnd::open() {
-            Ok(Some(daemon)) => Link::Daemon(Box::new(daemon)),
+            Ok(Some(daemon)) => {
+                crate::annex::note_link(daemon.setup().has_verbs);
+                Link::Daemon(Box::new(daemon))
+            }
             Ok(None) => Link::Alone { unread: Vec::new(), end: Mark::START },
             Err(error) => die(&format!("this rank cannot reach its daemon: {error}")),
         }

@@ -175,7 +175,7 @@ pub fn is_in_use() -> bool {
     OWNER_LOCK.is_taken()
 }
 
-fn is_inside() -> bool {
+pub fn is_inside() -> bool {
     OWNER_LOCK.is_mine() || guest::is_me() || crate::heap::is_entered() || thread_notes::is_busy()
 }
 

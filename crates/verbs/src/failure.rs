@@ -34,7 +34,7 @@ impl fmt::Display for Failure {
                 write!(f, "libibverbs, of rdma-core 32 or later, cannot be loaded ({why})")
             }
             Failure::NotLoaded => {
-                write!(f, "a rank has no libibverbs, which it loads only as it first starts")
+                write!(f, "a rank has not loaded libibverbs yet")
             }
             Failure::NoAdapter => write!(f, "libibverbs finds no adapter that it has a driver for"),
             Failure::NoSuchAdapter(name) => write!(f, "there is no adapter or port called {name}"),

@@ -2,12 +2,15 @@
 
 use regrow_tests::{Cluster, InLane, Job, Program, Status, over_verbs};
 
-const PAIRS: &str = "-n 6 --machines 3 --spares 1 -k 2 --checkpoint-every 1s";
+const PAIRS: &str = "-n 6 --machines 3 --spares 1 -k 2";
 /// From each rank to both other machines.
 const LANES: u32 = 12;
 
 fn mesh(options: &str) -> Cluster {
-    Cluster::run(&format!("{PAIRS} {} {options}", over_verbs()), &Program::new("lanes.c", "mesh 5000"))
+    Cluster::run(
+        &format!("{PAIRS} --checkpoint-every 1s {} {options}", over_verbs()),
+        &Program::new("lanes.c", "mesh 5000"),
+    )
 }
 
 fn has_trouble(status: &Status, words: &str) -> bool {
@@ -41,19 +44,30 @@ fn lanes_whose_queue_pairs_fail_use_tcp_for_a_while() {
 }
 
 #[test]
-fn a_job_needs_an_adapter_to_start_but_resumes_with_or_without_one() {
+fn a_job_that_began_over_tcp_resumes_over_verbs_and_without_its_adapter() {
     let directory = tempfile::tempdir().unwrap();
     let unplugged = directory.path().join("unplugged");
     let options = format!("{PAIRS} {} --env MOCK_UNPLUGGED={}", over_verbs(), unplugged.display());
-    let program = Program::new("lanes.c", "mesh 1000");
-    let mut job = Job::run(&options, &program);
-    job.wait_for_verbs(LANES).stop_with_archive();
+    let options = options.replace("--network verbs", "--network tcp --checkpoint-every 1h");
+    let mut job = Job::run(&options, &Program::new("lanes.c", "mesh 1000"));
+    job.wait_for_lanes(2, 4, &Default::default());
+    job.stop_with_archive();
+
+    job.resume("--network verbs").wait_for_verbs(LANES).kill_rank(2).wait_for_recovery();
+    job.wait_for_verbs(LANES).wait_for_deliveries(&[0, 2, 4]).stop_with_archive();
 
     std::fs::write(&unplugged, "").unwrap();
     job.resume("").wait_until("the cause", |now| has_trouble(now, "libibverbs finds no adapter"));
-    job.wait_for_deliveries(&[0, 2, 4]).stop_with_archive();
-
     std::fs::remove_file(&unplugged).unwrap();
-    job.resume("").wait_for_verbs(LANES).wait_for_deliveries(&[0, 2, 4]);
+    job.wait_for_verbs(LANES).wait_for_deliveries(&[0, 2, 4]);
     job.stop().assert_passed();
+}
+
+#[test]
+fn a_job_whose_machines_lack_the_adapter_does_not_start_and_names_the_cause() {
+    let program = Program::new("lanes.c", "mesh 1000");
+    let mut job = Job::init("-n 1 --machines 1", &program);
+    let run =
+        format!("run {PAIRS} {} --adapter mlx5_0:2 --job other -- {}", over_verbs(), program.path.display());
+    job.assert_refuses(&run, "there is no adapter or port called mlx5_0:2");
 }

@@ -57,6 +57,10 @@ pub fn load(library: Option<&str>) -> Result<(), Failure> {
         .map_err(Clone::clone)
 }
 
+pub fn has_been_sought() -> bool {
+    ANNEX.get().is_some()
+}
+
 /// Call in a child of `fork`, and after a restore. Neither has the heap.
 pub fn forget() {
     ERA.fetch_add(1, Relaxed);

@@ -93,7 +93,8 @@ impl Window {
     pub fn set_stage(&self, stage: &Stage) {
         let mut bytes = [0; 8 * 16];
         if postcard::to_slice(stage, &mut bytes).is_err() {
-            return self.set_stage(&Stage::Failed(Failure::NotLoaded));
+            // Only what the loader says can be so long.
+            return self.set_stage(&Stage::Failed(Failure::NoLibrary("in a rank".into())));
         }
         self.changes.fetch_add(1, Acquire);
         self.stage
