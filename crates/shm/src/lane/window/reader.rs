@@ -6,6 +6,7 @@ use crate::lane::frame::Frame;
 use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
 use crate::lane::records::{self, LONGEST_RECORD, Record};
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 const STUCK: Duration = Duration::from_secs(1);
 /// A turn ends after this many bytes, so that the rank also takes what it has read.
 const LONGEST_TURN: usize = 96 << 10;
+const MOST_PREFETCHED: usize = 2 << 10;
 
 #[derive(Default)]
 pub struct Reader {
@@ -44,6 +46,13 @@ fn next_record(memory: &LaneMemory, index: usize) -> Option<(usize, usize)> {
     // SAFETY: a slot that begins there lies in the window.
     let word = |offset| unsafe { word_at(memory, index, offset) };
     let size = (word(start - STAMP) == stamp(position)).then(|| records::size_of_record(word(start)))?;
+    // The record then crosses between caches together with its last stamp, and not after it.
+    for line in (0..size.min(MOST_PREFETCHED)).step_by(64).skip(1) {
+        // SAFETY: a prefetch never faults.
+        unsafe {
+            _mm_prefetch::<_MM_HINT_T0>(memory.window_bytes(index).cast::<i8>().wrapping_add(start + line))
+        };
+    }
     (size <= LONGEST_RECORD && word(start + size) == stamp(position)).then_some((start, size))
 }
 

@@ -2,7 +2,7 @@
 
 use super::{REPLY, STAMP, Stage, capacity, offset, slot_for, stamp};
 use crate::Corrupt;
-use crate::lane::frame::{Frame, HEADER};
+use crate::lane::frame::{CARRIED, Frame, HEADER};
 use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
 use crate::lane::records::{LONG_FRAME, LONGEST_RECORD, PREFIX};
@@ -135,8 +135,20 @@ impl Writer {
     }
 
     #[inline]
-    fn is_open_for_turn(&self) -> bool {
+    pub fn is_open_for_turn(&self) -> bool {
         self.written + LONGEST_TURN - self.taken <= capacity(self.index) && self.pair.room() >= MOST_REQUESTS
+    }
+
+    #[inline]
+    pub fn shares_turn(carried: &[u8]) -> bool {
+        STAMP + PREFIX + HEADER + carried.len() < LONG_FRAME
+    }
+
+    /// Posts a piece behind any carried frame, which must [share its turn](Self::shares_turn). It must be [open](Self::is_open_for_turn).
+    #[inline(never)]
+    pub fn post_piece(&mut self, carried: &[u8], piece: Frame, turn: Turn) -> Result<(), Broken> {
+        let first = (!carried.is_empty()).then(|| Frame::new(CARRIED, piece.streams(), carried));
+        self.post(first.into_iter().chain([piece]), turn)
     }
 
     /// Takes as many of `frames` as there is room for, which is at least one if it [has room](Self::has_room).
@@ -164,6 +176,10 @@ impl Writer {
                 slot[end - frame.bytes.len()..end].copy_from_slice(frame.bytes);
                 frame = short;
             };
+            // The cipher's second pass costs more than a short copy.
+            if frame.bytes.len() < LONG_FRAME {
+                slot[end - frame.bytes.len()..end].copy_from_slice(std::mem::take(&mut frame.bytes));
+            }
             let end =
                 STAMP + socket.seal_record(memory, addressee, frame.bytes, &mut slot[STAMP..], end - STAMP);
             for at in [0, end] {

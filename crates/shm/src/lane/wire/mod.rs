@@ -12,10 +12,16 @@ pub mod verbs;
 use super::frame::Frame;
 use super::grant::Socket;
 use super::memory::LaneMemory;
+use super::window::Writer;
 use std::time::Duration;
 
 /// The lane is of no more use. Whatever was posted may or may not have left.
 pub struct Broken;
+
+pub enum StraightWay<'a> {
+    Rings(&'a mut ring::Rings),
+    Window(&'a mut Writer, &'a Socket),
+}
 
 /// None of its calls may wait, and none may refer to the sender log once it has returned.
 pub trait Wire: Send {
@@ -39,8 +45,8 @@ pub trait Wire: Send {
         false
     }
 
-    /// If it is nothing more than those.
-    fn rings(&mut self) -> Option<&mut ring::Rings> {
+    /// If it can take one short piece now, with nothing to flush or to decide.
+    fn straight_way(&mut self) -> Option<StraightWay<'_>> {
         None
     }
 

@@ -1,6 +1,6 @@
 //! The receivers' rings. Within a machine they are the whole wire. Otherwise whoever reads the socket fills them.
 
-use super::{Broken, Wire};
+use super::{Broken, StraightWay, Wire};
 use crate::lane::frame::{CARRIED, Frame, HEADER};
 use crate::lane::memory::LaneMemory;
 use crate::ring::Writer;
@@ -148,8 +148,8 @@ impl Wire for Rings {
         Ok(memory.stream(stream).credit().load(Acquire))
     }
 
-    fn rings(&mut self) -> Option<&mut Rings> {
-        Some(self)
+    fn straight_way(&mut self) -> Option<StraightWay<'_>> {
+        Some(StraightWay::Rings(self))
     }
 
     fn discard_after_restore(self: Box<Self>) {}

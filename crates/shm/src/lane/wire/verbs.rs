@@ -1,7 +1,7 @@
 //! A lane to another machine that moves from its connection to a [window](crate::lane::window), and for long messages on to a wide one.
 
 use super::tcp::Connection;
-use super::{Broken, Wire};
+use super::{Broken, StraightWay, Wire};
 use crate::Corrupt;
 use crate::lane::LONG_MESSAGE;
 use crate::lane::frame::Frame;
@@ -101,6 +101,11 @@ impl Wire for Verbs {
     #[inline]
     fn is_dear(&self) -> bool {
         self.window.is_none()
+    }
+
+    fn straight_way(&mut self) -> Option<StraightWay<'_>> {
+        let window = self.window.as_mut().filter(|it| it.is_open_for_turn() && !it.is_filling());
+        Some(StraightWay::Window(window?, self.connection.socket()))
     }
 
     fn tend(&mut self, now: Duration, memory: &LaneMemory) -> Result<bool, Broken> {
