@@ -30,6 +30,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Datagrams](datagrams.md) | short writes go by UDP, and TCP repeats them at the first doubt; why not `io_uring` |
 | [The cipher's library](cipher.md) | AWS-LC with AVX-512 and `ring` without; keeping it off the program's heap |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
+| [Lanes over verbs](verbs.md) | a lane moves from its socket to a window that the sender writes by RDMA; libibverbs lives outside checkpoints |
 | [Lanes over libfabric](libfabric.md) | the provider lives in a proxy process, which needs a core; what an endpoint brings into a rank |
 | [Traffic that does not repeat](irregular-traffic.md) | sends share a write wherever that has saved more time than it has cost |
 | [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |

@@ -83,9 +83,10 @@ static void catch_in(unsigned long call) {
     }
 }
 
-/* Leaves it just after it has taken the lock of a lane that it receives on. That lies behind the pages that it can only read. */
+/* Leaves it just after it has taken the lock of a lane that it receives on. Behind the pages that it can only read, each line
+ * begins with a flag, until the one that counts the turns at the lock. */
 static void catch_with_lock(void) {
-    enum { LOCK = 128, WATCHES = 4, ON_WRITE_OF_8_BYTES = 9 };
+    enum { LINE = 128, WATCHES = 4, ON_WRITE_OF_8_BYTES = 9 };
     char line[512], access[8];
     snprintf(line, sizeof line, "/proc/%d/maps", pid);
     FILE *maps = fopen(line, "r");
@@ -93,7 +94,8 @@ static void catch_with_lock(void) {
     unsigned long locks[WATCHES], count = 0, control = 0, end, lock;
     while (count < WATCHES && fgets(line, sizeof line, maps)) {
         if (!strstr(line, "regrow-lane") || sscanf(line, "%*x-%lx %s", &end, access) != 2 || access[1] == 'w') continue;
-        require(!ptrace(PTRACE_POKEUSER, pid, offsetof(struct user, u_debugreg[count]), locks[count] = end + LOCK), "a watch");
+        do peek(&lock, (void *)(end += LINE), sizeof lock); while (lock < 2 && end % 1024);
+        require(!ptrace(PTRACE_POKEUSER, pid, offsetof(struct user, u_debugreg[count]), locks[count] = end), "a watch");
         control |= 1 << 2 * count | ON_WRITE_OF_8_BYTES << (16 + 4 * count);
         count++;
     }

@@ -195,7 +195,9 @@ static void place(char *to, const char *from, size_t size, struct shared_pair *p
     memcpy(to, from, edge), memcpy(to + size - edge, from + size - edge, edge);
     for (size_t at = size - edge; at-- > edge;) {
         ((volatile char *)to)[at] = from[at] ^ (damages && at == edge);
-        if (signal && at == size / 2) fabric->raised_by[getpid() % RAISERS] = getpid(), syscall(SYS_kill, getpid(), signal);
+        if (!signal || at != size / 2) continue;
+        fabric->raised_by[getpid() % RAISERS] = getpid();
+        syscall(SYS_kill, getpid(), signal);
     }
 }
 

@@ -13,7 +13,7 @@ enum Kind {
 #[derive(Debug, Args)]
 pub struct NetworkOptions {
     // Spares each message between machines its system calls and the kernel's TCP. Off, since it has run only on software RoCE and
-    // a mock. Turn it on once `regrow-try-verbs` has passed on the cluster's own adapters. See journal/verbs.md.
+    // a mock. Turn it on once `tests/try-verbs` has passed on the cluster's own adapters. See journal/verbs.md.
     /// What ranks send over. `verbs` is InfiniBand or RoCE, and no real adapter has been tried [default: tcp, or as before]
     #[arg(long, value_name = "KIND")]
     network: Option<Kind>,

@@ -16,6 +16,18 @@ pub fn check(job: &Description, me: usize, findings: &mut Findings) {
         }
         Some(Ok(adapter)) => {
             findings.note(Topic::Verbs, format!("a trial write through {} has arrived.", adapter.port));
+            let own = job.hosts[me].address.ip();
+            if let Some(fast) = adapter
+                .port
+                .roce
+                .map(|(it, _)| it.to_canonical())
+                .filter(|&it| it != own && !own.is_loopback())
+            {
+                let text = format!(
+                    "checkpoints go by {own}, and not by the adapter's {fast}. Name the machine by that address."
+                );
+                findings.warn(Topic::Verbs, text);
+            }
             // A machine gets about as many lanes as its ranks have to others.
             let lanes = ranks_to_host(job)[me] * MOST_SOCKETS_OUT.min(job.hosts.len() - 1) as u64;
             let pinned = lanes * (NARROW_SIZE + WIDE_SIZE) as u64;
