@@ -33,3 +33,12 @@ pub fn beside(with_children: bool) -> Vec<u32> {
         .filter(|&pid| !procfs::link(pid, "exe").is_empty() && (with_children || !line(pid).contains(&rank)))
         .collect()
 }
+
+/// Whether this ancestor of the `rank` traces it or counts its events, as strace, gdb and perf do. No checkpoint can
+/// hold that, and a tracer that waited for the rank would wait for ever.
+pub fn observes(pid: u32, rank: u32) -> bool {
+    let tracer = format!("\nTracerPid:\t{pid}\n");
+    let has_counter = |fd| procfs::link(pid, &format!("fd/{fd}")) == b"anon_inode:[perf_event]";
+    String::from_utf8_lossy(&procfs::read(rank, "status")).contains(&tracer)
+        || procfs::list(&format!("/proc/{pid}/fd")).any(has_counter)
+}

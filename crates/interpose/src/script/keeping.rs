@@ -307,9 +307,11 @@ impl Session<'_> {
             }
         }
         let mut siblings = Vec::new();
-        let images: Result<(Vec<_>, Vec<_>), String> = match ancestors.is_empty() {
-            true => Err("it has left the rank running in the background".into()),
-            false => ancestors.iter().map(|&pid| image_of(pid, &mut siblings, grace)).collect(),
+        let observer = ancestors.iter().find(|&&pid| family::observes(pid, real_pid() as u32));
+        let images: Result<(Vec<_>, Vec<_>), String> = match observer {
+            Some(&pid) => Err(format!("`{}` traces or measures the program", procfs::name(pid))),
+            None if ancestors.is_empty() => Err("it has left the rank running in the background".into()),
+            None => ancestors.iter().map(|&pid| image_of(pid, &mut siblings, grace)).collect(),
         };
         siblings.retain(|&pid| !ancestors.contains(&pid) && pid != real_pid() as u32);
         self.note_background_of_script(&siblings);

@@ -35,6 +35,8 @@ static LOST_CHILDREN: [AtomicI32; 8] = [const { AtomicI32::new(0) }; 8];
 
 /// This process's child that is the rank, or an ancestor of it.
 static CHILD_ABOVE_RANK: AtomicI32 = AtomicI32::new(0);
+/// This process, once it has found that it [observes](family::observes) the rank.
+static OBSERVER: AtomicI32 = AtomicI32::new(0);
 /// The thread that has left an image. Whatever it does next will be done again if that is restored.
 static CAPTURED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// The process that has left one, or is about to, and has not gone on since. A copy of it has another id.
@@ -287,6 +289,10 @@ fn leave_image() -> bool {
     // A busy daemon may be later than the rank in saying where the line of ancestors ends.
     let Some(rank) = board().first_process().and(board().rank_process()) else { return false };
     let own = real_pid() as u32;
+    // A tracer comes here for each call of the rank's.
+    if is_this_process(&OBSERVER) {
+        return true;
+    }
     let ancestors = family::ancestors(rank);
     let place = ancestors.iter().position(|&pid| pid == own);
     let Some(place) = place.filter(|_| ENDED_CHILD.load(Relaxed) == 0) else { return true };
@@ -296,6 +302,10 @@ fn leave_image() -> bool {
     let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
     die_with_parent();
+    if family::observes(own, rank) {
+        OBSERVER.store(own as i32, Relaxed);
+        return true;
+    }
     super::tee::take_over_in_script();
     super::alarm::publish();
     let mut others = procfs::children(own);
