@@ -51,10 +51,23 @@ pub fn divert_loader() {
 /// Starts the process again from the kept copy of its program, unless it is that. Something that is not
 /// watched, such as a static launcher, has then started it. Nothing of the program's may have run yet.
 pub fn become_kept_program(arguments: *const *const c_char, environment: *const *const c_char) {
+    crate::unwatched::relaunch::rule_out();
     if !loader::is_diverted() {
         let args = [c"/proc/self/exe".as_ptr() as usize, arguments as usize, environment as usize, 0, 0, 0];
         run_kept(Syscall { number: SYS_execve, args });
     }
+}
+
+/// The reverse, with the words and the environment that the process began with. Returns only if that cannot be done.
+pub fn become_original_program() {
+    let Some(origin) = PROGRAM.get().map(|name| name.origin().as_os_str().as_bytes()) else { return };
+    let first = |name| {
+        let all = procfs::read(real_pid() as u32, name);
+        Vec::from_iter(all.split_inclusive(|&byte| byte == 0).map(|word| word[..word.len() - 1].to_vec()))
+    };
+    let call = Syscall { number: SYS_execve, args: [0; 6] };
+    let environment = environment(with_lists(call, origin.into(), Vec::new(), first("environ")), true);
+    with_lists(call, origin.into(), first("cmdline"), environment).execute();
 }
 
 /// A call by the loader, or one that asks where the program is.

@@ -167,6 +167,7 @@ fn set_limit(call: Syscall) -> Option<Returned> {
 fn note(call: Syscall, op: &Op, helper: Option<Role>) {
     files::stdin::before_call(call);
     if helper.is_some() {
+        crate::unwatched::relaunch::note(call, op);
         files::lock_gaps::check_for_others(call);
     } else {
         script::companions::before_printing(call);

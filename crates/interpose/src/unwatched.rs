@@ -5,6 +5,7 @@
 
 mod paths;
 mod proxy;
+pub mod relaunch;
 mod tracee;
 mod tracer;
 

@@ -79,6 +79,7 @@ extern "C" fn on_trap(signal: c_int, info: &mut siginfo_t, context: &mut ucontex
 /// Stops watching this process's own calls, and has the trapped instruction run again.
 fn let_go(deed: &str, context: &mut ucontext_t) {
     const INSTRUCTION_LEN: i64 = 2;
+    crate::unwatched::relaunch::attempt(&context.uc_sigmask);
     role::expect_child();
     crate::unwatched::begin(deed);
     dispatch::end();
