@@ -77,6 +77,7 @@ mod semaphores;
 mod sender_log;
 mod shared_files;
 mod side_effects;
+mod site;
 mod site_wrappers;
 mod ssh;
 mod starts;

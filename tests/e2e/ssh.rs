@@ -106,3 +106,19 @@ fn a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins() {
     job.attach().kill_machines(&["10.0.0.4"]).wait_for_recovery();
     assert!(job.stop().stdout.contains("RESULT coast"));
 }
+
+#[test]
+fn each_host_listens_on_the_interface_that_is_asked_for_and_one_that_lacks_it_is_named() {
+    let (coast, line) = coast();
+    let (sshd, mut job) = Sshd::start(2);
+    let run = format!("mpiexec --job job --store store -k 1 -hosts 10.0.0.1,10.0.0.2 {line} --tides 1");
+    let stderr = sshd.refusal(&job, &format!("HYDRA_IFACE=near {run}"));
+    assert!(stderr.contains("address of 10.0.0.2 on near: it has no address on near"), "{stderr}");
+
+    let second = "ip address add 10.1.0.1/24 dev near && ip -n far address add 10.1.0.2/24 dev far";
+    sshd.run(&mut job, &format!("{second} && exec {}", run.replace("-k 1", "-k 1 -iface ib0,10.1.0.0/24")));
+    let outcome = job.finish();
+    outcome.assert_same_as(&coast.mpich_answer(1));
+    let addresses = Vec::from_iter(outcome.status.machines.iter().map(|it| it.address.ip().to_string()));
+    assert!(addresses.len() == 2 && addresses.iter().all(|it| it.starts_with("10.1.0.")), "{addresses:?}");
+}

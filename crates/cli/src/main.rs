@@ -79,6 +79,7 @@ fn dispatch() -> Result<i32> {
             Command::Targets { job } => targets::targets(&job),
             Command::Doctor(args) => doctor::doctor(&args),
             Command::Examine { name } => doctor::examine(name),
+            Command::Address { interface } => launch::network::tell_address(&interface),
             Command::Trial => Ok(doctor::trial_rank()),
             Command::Completions { shell } => help::completions(shell),
             Command::Demo => demo::demo(),

@@ -24,6 +24,7 @@ pub struct Config {
     pub k: usize,
     /// The machines that the job starts with.
     pub founders: Vec<Founder>,
+    pub order: Order,
     /// Where else daemons of the job have been known to listen. The founders may all be gone.
     pub contacts: Vec<SocketAddr>,
     /// With protection off, any crash, or the loss of a machine that hosts ranks, ends the job.
@@ -57,6 +58,7 @@ impl Config {
             ranks,
             k,
             founders,
+            order: Order::default(),
             contacts: Vec::new(),
             protected: true,
             carries: false,
@@ -109,4 +111,40 @@ pub fn deal_ranks(ranks: u32, founders: &[Founder]) -> Vec<Range<Rank>> {
         next - count..next
     };
     counts.into_iter().map(block).collect()
+}
+
+/// The turns in which founders are dealt ranks, if a list of hosts comes back to one of them. Each is a founder's place
+/// among those that are no spares, and a number of ranks. With no turns, each founder gets [one block](deal_ranks).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order(pub Vec<(u32, u32)>);
+
+impl Order {
+    /// Whether it has turns for just those of `founders` that are no spares.
+    pub fn fits(&self, founders: &[Founder]) -> bool {
+        let workers = founders.iter().filter(|founder| !founder.spare).count();
+        self.0.iter().all(|turn| turn.1 > 0)
+            && self.0.iter().map(|turn| turn.0 as usize + 1).max() == Some(workers)
+    }
+
+    /// Each founder's blocks of ranks, none of which is empty. It goes round again if the turns do not suffice.
+    pub fn deal(&self, ranks: u32, founders: &[Founder]) -> Vec<Vec<Range<Rank>>> {
+        if !self.fits(founders) {
+            let blocks = deal_ranks(ranks, founders).into_iter();
+            return blocks.map(|block| Vec::from_iter((!block.is_empty()).then_some(block))).collect();
+        }
+        let workers = Vec::from_iter((0..founders.len()).filter(|&place| !founders[place].spare));
+        let (mut dealt, mut next) = (vec![Vec::<Range<Rank>>::new(); founders.len()], 0);
+        for &(worker, count) in self.0.iter().cycle() {
+            if next == ranks {
+                break;
+            }
+            let (blocks, end) = (&mut dealt[workers[worker as usize]], ranks.min(next.saturating_add(count)));
+            match blocks.last_mut().filter(|last| last.end == next) {
+                Some(last) => last.end = end,
+                None => blocks.push(next..end),
+            }
+            next = end;
+        }
+        dealt
+    }
 }

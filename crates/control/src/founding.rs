@@ -19,7 +19,7 @@
 use crate::electing::spread;
 use crate::message::Peer;
 use crate::rules::{VoterId, evenly_spaced_first, voters_for};
-use crate::{Berth, Config, Founder, deal_ranks, pace};
+use crate::{Berth, Config, Founder, pace};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Machine;
 use std::collections::{BTreeMap, BTreeSet};
@@ -134,12 +134,15 @@ impl Founding {
         if self.under_way || self.quiet < self.patience(config) || self.too_many_missing(config).is_some() {
             return None;
         }
-        let berth = |(founder, ranks): (&Founder, _)| {
+        let berths = |(founder, blocks): (&Founder, Vec<_>)| {
             let machine = self.arrivals.get(&founder.name).cloned();
             let voter = machine.as_ref().and_then(|(id, _)| self.vote_of(*id));
-            Berth { name: founder.name.clone(), ranks, machine, voter }
+            let (name, none) = (founder.name.clone(), blocks.is_empty().then_some(0..0));
+            let berth = move |ranks| Berth { name: name.clone(), ranks, machine: machine.clone(), voter };
+            blocks.into_iter().chain(none).map(berth)
         };
-        Some(config.founders.iter().zip(deal_ranks(config.ranks, &config.founders)).map(berth).collect())
+        let dealt = config.order.deal(config.ranks, &config.founders);
+        Some(config.founders.iter().zip(dealt).flat_map(berths).collect())
     }
 
     /// Whether the start has been due for a long time.

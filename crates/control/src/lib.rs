@@ -28,7 +28,7 @@ mod swim;
 mod view;
 mod watch;
 
-pub use config::{Config, Founder, deal_ranks};
+pub use config::{Config, Founder, Order, deal_ranks};
 pub use control::{Control, PAUSE_PER_MACHINE};
 pub use event::{Event, What, explain_stop};
 pub use founding::first_voters;

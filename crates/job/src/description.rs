@@ -3,7 +3,7 @@
 use crate::binding::Binding;
 use crate::tuning::{FIRST_INTERVAL, FIRST_LOG_BUDGET};
 use crate::{InputCheck, Resumed};
-use regrow_control::{Config, Founder};
+use regrow_control::{Config, Founder, Order};
 use regrow_protocol::carry::Mode;
 use regrow_protocol::roster::Machine;
 use regrow_protocol::{Copies, FirstPlacement, MachineId, Rank};
@@ -45,6 +45,10 @@ pub struct Description {
     pub k: u32,
     /// The machines that found the job, in the order in which they are dealt ranks.
     pub hosts: Vec<Founder>,
+    #[serde(default)]
+    pub order: Order,
+    #[serde(default)]
+    pub site: Site,
     /// Whether `regrow run` or `regrow resume` starts them. It does so once, so any other daemon has come too late to found the job.
     #[serde(default)]
     pub has_launcher: bool,
@@ -69,6 +73,9 @@ pub struct Description {
     pub on_event: Option<EventHook>,
     /// Whether the console restarts a rank early in the run.
     pub rehearses: bool,
+    /// How long after the start the console replays some ranks beside the job.
+    #[serde(default)]
+    pub check_replay_after: Option<Duration>,
     /// The most bytes of sender log that one rank keeps in memory. `None` likewise.
     pub log_memory: Option<u64>,
     /// The most bytes of sender log that one rank spills to its machine's store.
@@ -129,6 +136,17 @@ pub enum Network {
     Verbs { adapter: Option<String> },
 }
 
+/// How the job's machines are reached, and how it gets more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    /// The words of the program that runs a command on a host, if that is not ssh.
+    pub launcher: Option<Vec<String>>,
+    /// The interfaces or subnets in which machines have their addresses, as `--interface` takes them.
+    pub interface: Option<String>,
+    /// Whether Slurm is asked for further nodes as the spares are used up.
+    pub borrows_nodes: bool,
+}
+
 /// A shell command that the console runs for each event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventHook {
@@ -140,6 +158,22 @@ impl Description {
     /// Whether a rank that fails leaves one.
     pub fn writes_bundles(&self) -> bool {
         self.protection && !self.omits_bundles
+    }
+
+    /// The blocks of ranks that each of `hosts` starts with.
+    pub fn dealt(&self) -> Vec<Vec<Range<Rank>>> {
+        self.order.deal(self.ranks, &self.hosts)
+    }
+
+    /// How many ranks each of `hosts` starts with.
+    pub fn ranks_dealt(&self) -> Vec<usize> {
+        self.dealt().iter().map(|blocks| blocks.iter().map(Range::len).sum()).collect()
+    }
+
+    /// The place among `hosts` of the one that `rank` starts on.
+    pub fn place_of(&self, rank: Rank) -> usize {
+        let has_it = |blocks: &Vec<Range<Rank>>| blocks.iter().any(|block| block.contains(&rank));
+        self.dealt().iter().position(has_it).expect("every rank is dealt")
     }
 
     /// Each program with its ranks.
@@ -209,6 +243,7 @@ impl Description {
             ("expect_loss_every", self.expect_loss_every.is_none_or(is_time)),
             ("archive_every", self.archive_every.is_none_or(is_time)),
             ("rebalance_after", self.rebalance_after.is_none_or(is_time)),
+            ("check_replay_after", self.check_replay_after.is_none_or(is_time)),
             ("keep_archives", self.keep_archives >= regrow_control::LEAST_ARCHIVES_KEPT),
             ("log_memory", self.log_memory.is_none_or(|bytes| (1 << 20..=MOST_LOG_MEMORY).contains(&bytes))),
             ("log_spill", self.log_spill <= 1 << 52),
@@ -254,6 +289,7 @@ impl Description {
             rebalance_after: self.rebalance_after,
             wait_for_machines: self.wait_for_machines,
             failure_timeout: self.failure_timeout,
+            order: self.order.clone(),
             past: self.resumed.as_ref().map(|resumed| resumed.past.clone()),
             ..Config::new(id, machine, self.ranks, self.k as usize, self.hosts.clone())
         }

@@ -30,6 +30,7 @@
 //!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
 //!   reads/             what ranks have read of large files since their checkpoints
 //!   bundles/           what `regrow replay` needs of each rank that has ended the job
+//!   replay-check/      `--check-replay` has been done. It has the bundle of the rank that is being checked
 //!   tallies/           the names of the records that undo/ must have
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives
 //!   resume.lock        held by the `regrow resume` that is at work; later ones are in legs/
@@ -71,7 +72,7 @@ pub use client::{RankReport, Reply, Request, Wait};
 pub use costs::{Costs, Pauses, Sent, VerbsUse};
 pub use delays::Delays;
 pub use description::{
-    Description, EventHook, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Network, Program,
+    Description, EventHook, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Network, Program, Site,
     is_machine_name,
 };
 pub use directory::{JobDir, Launcher};

@@ -5,7 +5,6 @@
 
 use regrow_job::Description;
 use regrow_protocol::Rank;
-use std::ops::Range;
 use std::process::Command;
 
 /// What a launcher of `regrow run` itself has said of that one process. `PMI_FD` and `SLURM_TASK_PID` are also how
@@ -22,8 +21,8 @@ pub fn set(command: &mut Command, job: &Description, rank: Rank) {
     for name in job.environment.keys().filter(|name| is_stale(name)) {
         command.env_remove(name);
     }
-    let dealt = regrow_control::deal_ranks(job.ranks, &job.hosts);
     let names = job.hosts.iter().map(|host| &*host.name);
+    let dealt = job.dealt().into_iter().map(|blocks| Vec::from_iter(blocks.into_iter().flatten()));
     let machines = Vec::from_iter(names.zip(dealt).filter(|(_, ranks)| !ranks.is_empty()));
     let node = machines.iter().position(|(_, ranks)| ranks.contains(&rank)).expect("every rank is dealt");
     let (name, neighbours) = &machines[node];
@@ -36,9 +35,12 @@ pub fn set(command: &mut Command, job: &Description, rank: Rank) {
     };
     give("REGROW_RANK PMI_RANK SLURM_PROCID", &rank);
     give("REGROW_SIZE PMI_SIZE SLURM_NTASKS SLURM_NPROCS SLURM_STEP_NUM_TASKS", &job.ranks);
-    give("REGROW_LOCAL_RANK MPI_LOCALRANKID SLURM_LOCALID", &(rank - neighbours.start));
+    give(
+        "REGROW_LOCAL_RANK MPI_LOCALRANKID SLURM_LOCALID",
+        &neighbours.partition_point(|&other| other < rank),
+    );
     give("REGROW_LOCAL_SIZE MPI_LOCALNRANKS", &neighbours.len());
-    give("SLURM_GTIDS", &commas(neighbours.clone()));
+    give("SLURM_GTIDS", &commas(neighbours.iter()));
     give("SLURM_NODEID", &node);
     give("SLURM_NNODES SLURM_STEP_NUM_NODES", &machines.len());
     give("SLURM_TASKS_PER_NODE SLURM_STEP_TASKS_PER_NODE", &tasks_per_node(&machines));
@@ -50,7 +52,7 @@ pub fn set(command: &mut Command, job: &Description, rank: Rank) {
 }
 
 /// As Slurm writes it: `2(x3),1` is 2, 2, 2 and 1.
-fn tasks_per_node(machines: &[(&str, Range<Rank>)]) -> String {
+fn tasks_per_node(machines: &[(&str, Vec<Rank>)]) -> String {
     commas(machines.chunk_by(|a, b| a.1.len() == b.1.len()).map(|run| match run.len() {
         1 => run[0].1.len().to_string(),
         nodes => format!("{}(x{nodes})", run[0].1.len()),

@@ -119,11 +119,28 @@ fn meaning<'a>(flag: &str, mut value: impl FnMut() -> Result<&'a str>) -> Result
             ("rmaps_base_mapping_policy" | "rmaps_default_mapping_policy", by) => {
                 Binding(format!("--map-by={by}"))
             }
+            ("btl_tcp_if_include", interface) => Job(format!("--interface={interface}")),
+            ("btl_tcp_if_exclude", _) => Unheeded("name the network that is to be used, with --interface"),
+            ("plm_rsh_agent" | "orte_rsh_agent" | "plm_ssh_agent", agents) => {
+                // Open MPI takes the first of these that it finds.
+                Job(format!("--launcher={}", agents.split(':').next().unwrap_or_default().trim()))
+            }
             _ => Nothing,
         },
-        "launcher" | "bootstrap" | "rmk" => match value()? {
+        "iface" => Job(format!("--interface={}", value()?)),
+        "launcher-exec" | "bootstrap-exec" => Job(format!("--launcher-exec={}", value()?)),
+        "launcher" | "bootstrap" => match value()? {
             "ssh" | "slurm" | "fork" => Nothing,
-            _ => Unheeded("daemons are started with srun under Slurm, and otherwise with ssh"),
+            "pbs" => Job("--launcher=pbs_tmrsh".into()),
+            "lsf" => Job("--launcher=blaunch".into()),
+            "ll" | "sge" | "manual" | "persist" | "pbsdsh" | "pdsh" => Unheeded(
+                "daemons are started with ssh. Give --launcher a program that takes a host and a command",
+            ),
+            command => Job(format!("--launcher={command}")),
+        },
+        "rmk" => match value()? {
+            "ssh" | "slurm" | "fork" | "pbs" | "lsf" | "user" => Nothing,
+            _ => Unheeded("hosts are found in the allocations of Slurm, PBS and LSF. Name others with -f"),
         },
         _ => match own_option_takes_value(name) {
             Some(true) => Job(format!("--{name}={}", value()?)),

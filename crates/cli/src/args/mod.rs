@@ -94,6 +94,8 @@ pub enum Command {
     Manual { directory: PathBuf },
     #[command(name = "__examine", hide = true)]
     Examine { name: Option<String> },
+    #[command(name = "__address", hide = true)]
+    Address { interface: String },
     #[command(name = "__trial", hide = true)]
     Trial,
 }
@@ -323,11 +325,21 @@ pub struct JobOptions {
     /// A shell command that the console runs for each event, with the event's JSON on stdin and $REGROW_JOB set
     #[arg(long, value_name = "COMMAND")]
     pub on_event: Option<String>,
+    // Keeps a long job from running out of spares, which slows all of it. Off, since it submits jobs in the user's name, which
+    // are charged for. Turn it on for any run of days under Slurm. See journal/unattended.md.
+    /// Under Slurm, ask for further nodes as the spares are used up, each in a job of its own
+    #[arg(long)]
+    pub borrow_nodes: bool,
     // Off by default, since it halts a job that cannot be replayed and might have finished with no failure. Turn it on
     // for the first long run of a model. See journal/looking-after.md.
     /// Restart rank 0 just after the start and after three minutes, to show whether the program can be replayed
     #[arg(long)]
     pub rehearse: bool,
+    // Says on the first day what would halt the job at its first failure. Off, since it takes a core and a rank's memory on
+    // the launcher's machine for up to some checkpoint intervals. Turn it on for any long run. See journal/unattended.md.
+    /// So long after the start, replay up to four ranks beside the job, and warn if they do not repeat their sends. It restarts none
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub check_replay: Option<Duration>,
     // `store` leaves two generations of checkpoints' worth of memory to others. Off, since a checkpoint then costs about twice as much.
     // Turn it on where jobs share a machine and no control group divides its memory. See journal/checkpoints-in-memory.md.
     /// Where machines keep each other's checkpoints: in `memory` if they fit there and otherwise in the store, or always in the `store`
@@ -422,18 +434,39 @@ pub struct MachineOptions {
     // most ranks on one machine were 8 with spares and 9 without, and the stall was 14.4 s and 15.7 s. The gain in a
     // real job's speed was not measured. There are none by default, since they stand idle until a failure. Have some
     // for any long run. See journal/rack-loss.md.
-    /// With --machines: S more that start with no ranks. In an allocation: S of the nodes
-    #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
-    pub spares: Option<u32>,
+    /// With --machines: S more that start with no ranks. In an allocation: S of the nodes, or with `auto` as many as the rate of failures needs
+    #[arg(long, value_name = "S", value_parser = values::spares)]
+    pub spares: Option<Spares>,
     /// With --machines: deal them into R racks, in blocks [default: a rack each]
     #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
     pub racks: Option<u32>,
     /// Give every machine this many slots
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 16))]
     pub slots: Option<u32>,
+    /// Start daemons on hosts with this program, such as `pbs_tmrsh`. It is given a host and a command, or the host in place of `{host}` [default: ssh]
+    #[arg(long, value_name = "COMMAND")]
+    pub launcher: Option<String>,
+    // MPICH's flag, which may stand beside its `-launcher`.
+    #[arg(long, value_name = "PROGRAM", hide = true)]
+    pub launcher_exec: Option<String>,
+    /// The network that the job uses, such as `ib0` or `10.2.0.0/16`, or several with commas, best first [default: that of the hosts' names]
+    #[arg(long, value_name = "NAME|SUBNET")]
+    pub interface: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spares {
+    Count(u32),
+    /// [`crate::launch::spares::settle`] works the number out.
+    Auto,
 }
 
 impl MachineOptions {
+    /// How many machines are kept free whatever the ranks need.
+    pub fn spare_count(&self) -> u32 {
+        if let Some(Spares::Count(count)) = self.spares { count } else { 0 }
+    }
+
     pub fn names_machines(&self) -> bool {
         self.hosts.is_some() || self.host_list.is_some() || self.machines.is_some()
     }

@@ -31,6 +31,14 @@ pub fn time_or_never(text: &str) -> Result<TimeOrNever, String> {
     (text != "never").then(|| duration(text)).transpose()
 }
 
+pub fn spares(text: &str) -> Result<super::Spares, &'static str> {
+    match (text, text.parse()) {
+        ("auto", _) => Ok(super::Spares::Auto),
+        (_, Ok(count @ ..=1000)) => Ok(super::Spares::Count(count)),
+        _ => Err("write a number from 0 to 1000, or `auto`"),
+    }
+}
+
 pub fn size(text: &str) -> Result<u64, String> {
     let text = text.trim();
     // A bare K, M or G is a power of two, as it is to Slurm and to `ulimit`.

@@ -33,7 +33,12 @@ pub fn join(path: &Path) -> Result<i32> {
     survey.require_running(&job)?;
 
     let first = job.description().hosts[0].address;
-    let mut machines = allocation.machines(first.port(), job.description().id, first.ip().is_loopback())?;
+    let mut machines = allocation.machines(
+        &job.description().site,
+        first.port(),
+        job.description().id,
+        first.ip().is_loopback(),
+    )?;
     if first.ip().is_loopback() && machines.iter().any(|machine| !machine.address.ip().is_loopback()) {
         return Err(refusal!(
             "the job in {} is within one computer, so other nodes cannot reach it. Stop it, and resume it on several.",
@@ -48,7 +53,9 @@ pub fn join(path: &Path) -> Result<i32> {
             allocation.name
         ));
     }
-    allocation.warn();
+    if machines.len() > 1 {
+        allocation.warn();
+    }
 
     let signals = Signals::catch()?;
     let mut daemons = Daemons::join(&job, &allocation, &machines)?;

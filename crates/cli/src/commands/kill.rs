@@ -51,7 +51,7 @@ pub fn kill(args: &KillArgs) -> Result<i32> {
     say(format_args!("killing {listed}. `regrow events {}` will tell of the recovery", args.job.display()));
     if args.ranks.is_empty() {
         say(
-            "a machine that was killed stays out until `regrow node`, or under Slurm `regrow join`, brings it back",
+            "a machine that was killed stays out until the launcher or `regrow node` starts a daemon there again",
         );
     }
     Ok(0)

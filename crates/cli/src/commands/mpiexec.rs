@@ -23,6 +23,8 @@ For the whole job:
   -ppn, -N N                ranks on each machine
   -f, --hostfile FILE       lines of `host[:slots] [port=P] [rack=R] [spare]`
   -hosts, -H LIST           hosts, separated by commas. Or give each program its own
+  -launcher-exec PROGRAM    start daemons with this, in place of ssh
+  -iface NAME               the network interface to use
   -genv NAME VALUE          set a variable
   -gwdir DIR                the working directory
   -l, --tag-output          start each line of output with its rank
@@ -148,7 +150,8 @@ mod tests {
     fn programs_with_their_own_hosts_get_them_in_turn() {
         let line = translated("-n 3 -host a,b ./x : -n 2 -host b ./y : -host c:4 ./z").unwrap();
         assert!(line.starts_with("--host-list=a slots=2,b slots=1,b slots=2,c slots=4 --"), "{line}");
-        assert!(translated("-host a ./x : -host b ./y : -host a ./z").is_err());
+        let line = translated("-host a ./x : -host b ./y : -host a ./z").unwrap();
+        assert!(line.starts_with("--host-list=a slots=1,b slots=1,a slots=1 --"), "{line}");
     }
 
     #[test]

@@ -13,7 +13,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let programs = options.programs()?;
     let on_one_machine = !options.on.names_machines()
         && machines::spanning_allocation(&options.on)?.is_none()
-        && machines::batch_allocation(&options.on)?.is_none_or(|hosts| hosts.len() == 1);
+        && machines::batch_allocation(&options.on)?.is_none_or(|listed| listed.hosts.len() == 1);
     let is_throwaway = manner == Manner::Mpiexec && on_one_machine && run.job.is_none();
     let path = match &run.job {
         Some(path) => path.clone(),

@@ -3,7 +3,7 @@
 //! The job does not depend on this. What cannot be written is tried again with the next event.
 
 use super::hook::Hook;
-use super::rehearsal;
+use super::{rehearsal, replay_check};
 use crate::words::timeline::{Present, Timeline};
 use crate::words::units::now_ms;
 use regrow_control::{Event, View, What};
@@ -28,6 +28,9 @@ impl EventWriter {
             let is_rehearsed = view.events.iter().any(|event| matches!(event.what, What::Rehearsal { .. }));
             if job.description().rehearses && !is_rehearsed {
                 rehearsal::start(job.clone());
+            }
+            if let Some(after) = job.description().check_replay_after {
+                replay_check::start(job.clone(), after);
             }
         }
         self.hook.iter_mut().for_each(|hook| hook.follow(&view.events));

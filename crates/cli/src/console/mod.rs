@@ -21,6 +21,7 @@ mod journal;
 mod lines;
 mod printer;
 mod rehearsal;
+mod replay_check;
 pub mod resume_lock;
 mod sources;
 mod streams;

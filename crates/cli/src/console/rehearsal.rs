@@ -36,7 +36,7 @@ pub fn start(job: JobDir) {
 }
 
 fn rehearse(job: &JobDir) -> Result<()> {
-    let (survey, victim) = await_work(job)?;
+    let (survey, victim) = await_work(job, RANK)?;
     let mut liaison = Liaison::new(job, &survey)?;
     let kill = Task::Kill { victims: Victims::Ranks([victim].into()), is_forced: false };
     liaison.order(kill)?.map_err(|reason| refusal!("{}.", reason.split(". ").next().unwrap_or_default()))?;
@@ -52,18 +52,18 @@ fn rehearse(job: &JobDir) -> Result<()> {
 }
 
 /// Waits until the rank has something to replay.
-fn await_work(job: &JobDir) -> Result<(Survey, IncarnationId)> {
+pub(super) fn await_work(job: &JobDir, rank: Rank) -> Result<(Survey, IncarnationId)> {
     let began = Instant::now();
     loop {
         let survey = Survey::take(job)?;
         survey.require_unended(job)?;
-        let placement = survey.view.roster.placement(RANK).filter(|_| survey.view.state == JobState::Running);
-        if let Some(id) = placement.map(|it| IncarnationId { rank: RANK, incarnation: it.incarnation })
+        let placement = survey.view.roster.placement(rank).filter(|_| survey.view.state == JobState::Running);
+        if let Some(id) = placement.map(|it| IncarnationId { rank, incarnation: it.incarnation })
             && let Some(report) = survey.reports.get(&id)
             && (report.deliveries + report.payload_bytes > 0 || job.description().ranks == 1)
         {
             return match &report.rooted {
-                Some(reason) => Err(refusal!("rank {RANK} may not survive a failure, because it {reason}.")),
+                Some(reason) => Err(refusal!("rank {rank} may not survive a failure, because it {reason}.")),
                 None => Ok((survey, id)),
             };
         }

@@ -1,20 +1,22 @@
-//! The `regrow node` processes that `regrow run` starts, on this machine, or through ssh or srun.
+//! The `regrow node` processes that `regrow run` starts, on this machine, or through ssh, another launcher or srun.
 //!
 //! Each is in a session of its own and writes to a file, so it notices nothing if the launcher dies.
 
 use crate::contact::address;
 use crate::launch::installation::Installation;
-use crate::launch::slurm::{Allocation, Returns, StepLog};
-use crate::launch::{build, ssh};
+use crate::launch::returns::Returns;
+use crate::launch::slurm::{Allocation, StepLog};
+use crate::launch::{build, remote};
 use crate::words::{REFUSED, Refusal, Result, refusal};
 use regrow_control::Founder;
-use regrow_job::{JobDir, Launcher};
+use regrow_job::{Description, JobDir, Launcher, Site};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Time};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
 };
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -39,12 +41,13 @@ pub struct Daemons {
     running: Vec<Started>,
     step: Option<StepLog>,
     returns: Returns,
+    site: Site,
 }
 
 /// A child of the launcher.
 struct Started {
     kind: Kind,
-    /// An ssh has a `stdin`, through which it is told to end.
+    /// An ssh, or another launcher in its place, has a `stdin`, through which it is told to end.
     process: Child,
     log: PathBuf,
 }
@@ -54,7 +57,7 @@ enum Kind {
     Ssh(String),
     /// The srun of all daemons. One for each would be 1,000 processes here, and as many steps for Slurm.
     Step,
-    /// The srun of one daemon, on the node where this one was lost.
+    /// The srun or the ssh of one daemon, on the machine where this one was lost.
     Return(String, MachineId),
     StandbyLaunchers,
 }
@@ -64,6 +67,7 @@ impl Daemons {
     pub fn found(job: &JobDir, allocation: Option<&Allocation>) -> Result<Daemons> {
         let (regrow, description) = (Installation::find()?.executable, job.description());
         let mut daemons = Daemons::default();
+        daemons.site.clone_from(&description.site);
         let Some(allocation) = allocation else {
             let is_here = |founder: &Founder| address::is_local(founder.address.ip());
             let is_simulated = description.hosts.iter().all(is_here);
@@ -71,7 +75,7 @@ impl Daemons {
                 if !is_simulated && is_here(founder) {
                     job.note_launcher(&founder.name, &Launcher::Command)?;
                 }
-                daemons.start_one(&regrow, job, founder)?;
+                daemons.start_one(&regrow, job, founder, None)?;
             }
             return Ok(daemons);
         };
@@ -81,7 +85,12 @@ impl Daemons {
         if description.protection
             && let Some(srun) = allocation.standby_launchers(&regrow, job.path(), &description.hosts)
         {
-            daemons.start(Kind::StandbyLaunchers, srun, log_of(job.path(), "srun-deputies"))?;
+            daemons.start(
+                Kind::StandbyLaunchers,
+                srun,
+                log_of(job.path(), "srun-deputies"),
+                Stdio::null(),
+            )?;
         }
         Ok(daemons)
     }
@@ -100,47 +109,58 @@ impl Daemons {
         Ok(daemons)
     }
 
-    /// Starts a spare on each node of `allocation` that the job has lost, if it is back. It never waits for Slurm.
-    pub fn bring_back(&mut self, job: &JobDir, allocation: &Allocation, roster: &Roster, now: Time) {
-        for (lost, node) in self.returns.due(roster, &job.description().hosts, now) {
+    /// Starts a spare on each founder that the job has lost, if it is back. It never waits for Slurm or for a login.
+    pub fn bring_back(&mut self, job: &JobDir, allocation: Option<&Allocation>, roster: &Roster, now: Time) {
+        let Description { hosts, site, .. } = job.description();
+        for (lost, node) in self.returns.due(roster, hosts, now) {
             let is_tried = |started: &Started| matches!(started.kind, Kind::Return(_, id) if id == lost);
-            if let (false, Ok(regrow)) = (self.running.iter().any(is_tried), Installation::find()) {
-                let (name, log) =
-                    (node.name.clone(), log_of(job.path(), &format!("srun-{}-returns", allocation.name)));
-                let srun = allocation.daemons(&regrow.executable, job.path(), &[node], true);
-                // A failure is like a node that is not back yet.
-                let _ = self.start(Kind::Return(name, lost), srun, log);
-            }
+            let Ok(regrow) = Installation::find().map(|it| it.executable) else { continue };
+            // A failure is like a machine that is not back yet.
+            let _ = match allocation {
+                _ if self.running.iter().any(is_tried) => continue,
+                Some(allocation) => {
+                    let (name, log) =
+                        (node.name.clone(), log_of(job.path(), &format!("srun-{}-returns", allocation.name)));
+                    let srun = allocation.daemons(&regrow, job.path(), &[node], true);
+                    self.start(Kind::Return(name, lost), srun, log, Stdio::null())
+                }
+                // Nothing repairs a machine within this computer.
+                None if remote::is_child(site, &node) => continue,
+                None => self.start_one(&regrow, job, &node, Some(lost)),
+            };
         }
     }
 
-    fn start_one(&mut self, regrow: &Path, job: &JobDir, founder: &Founder) -> Result<()> {
-        let (name, log) = (founder.name.clone(), log_of(job.path(), &founder.name));
-        let args = [
-            "node".as_ref(),
-            job.path().as_os_str(),
-            "--name".as_ref(),
-            founder.name.as_ref(),
-            "--launched".as_ref(),
-        ];
-        if address::is_local(founder.address.ip()) {
-            let mut command = build::command_to_run(regrow);
-            command.args(args);
-            return self.start(Kind::Local(name), command, log);
+    /// It founds the job, unless it succeeds a `lost` daemon.
+    fn start_one(
+        &mut self,
+        regrow: &Path,
+        job: &JobDir,
+        founder: &Founder,
+        lost: Option<MachineId>,
+    ) -> Result<()> {
+        let (name, is_child) = (founder.name.clone(), remote::is_child(&self.site, founder));
+        let mut args =
+            vec!["node".as_ref(), job.path().as_os_str(), "--name".as_ref(), founder.name.as_ref()];
+        args.extend(lost.is_none().then_some(OsStr::new("--launched")));
+        args.extend((!is_child).then_some(OsStr::new("--signals-on-stdin")));
+        let (command, log) = (remote::command(&self.site, founder, regrow, &args), log_of(job.path(), &name));
+        if is_child {
+            return self.start(Kind::Local(name), command, log, Stdio::null());
         }
         allow_descriptors(self.running.len() as u64 + OWN_DESCRIPTORS);
-        let args = [&args[..], &["--signals-on-stdin".as_ref()]].concat();
-        self.start(Kind::Ssh(name), ssh::command(founder, regrow, &args), log)
+        let kind = if let Some(lost) = lost { Kind::Return(name, lost) } else { Kind::Ssh(name) };
+        self.start(kind, command, log, Stdio::piped())
     }
 
     fn start_step(&mut self, srun: Command, job: &JobDir, allocation: &Allocation) -> Result<()> {
         let log = log_of(job.path(), &format!("srun-{}", allocation.name));
         self.step = Some(StepLog::follow(&log, job));
-        self.start(Kind::Step, srun, log)
+        self.start(Kind::Step, srun, log, Stdio::null())
     }
 
-    fn start(&mut self, kind: Kind, mut command: Command, log: PathBuf) -> Result<()> {
-        command.stdin(if matches!(kind, Kind::Ssh(_)) { Stdio::piped() } else { Stdio::null() });
+    fn start(&mut self, kind: Kind, mut command: Command, log: PathBuf, stdin: Stdio) -> Result<()> {
+        command.stdin(stdin);
         let process = spawn(&mut command, &log).map_err(|cause| {
             let whom = kind.machine().map_or("the daemons".to_owned(), |name| format!("machine {name}"));
             refusal!("{whom}{CANNOT_START}cannot run {}: {cause}.", command.get_program().display())
@@ -183,7 +203,7 @@ impl Daemons {
         let mut failures = Vec::new();
         self.running.retain_mut(|started| {
             let Ok(Some(status)) = started.process.try_wait() else { return true };
-            failures.extend(started.failure(status));
+            failures.extend(started.failure(status, &self.site));
             false
         });
         failures
@@ -218,7 +238,7 @@ impl Daemons {
         for mut daemon in self.running.extract_if(.., |daemon| !is_stopped(daemon)) {
             any = true;
             // It would wait long for a machine that is dead, and one that lives does not need it.
-            if matches!(daemon.kind, Kind::Ssh(_)) {
+            if daemon.process.stdin.is_some() {
                 let _ = daemon.process.kill();
                 let _ = daemon.process.wait();
             }
@@ -266,7 +286,13 @@ impl Kind {
 }
 
 impl Started {
-    fn failure(&self, status: ExitStatus) -> Option<Refusal> {
+    fn failure(&self, status: ExitStatus, site: &Site) -> Option<Refusal> {
+        // What a daemon says as it comes up and as it leaves has its module's name, unless `REGROW_LOG` has silenced it.
+        let has_started = || {
+            std::env::var_os("REGROW_LOG").is_some()
+                || regrow_nfs::read(&self.log)
+                    .is_ok_and(|it| String::from_utf8_lossy(&it).contains("regrow_node::"))
+        };
         let last_words = || {
             last_line(&self.log)
                 .unwrap_or_else(|| status.to_string())
@@ -281,12 +307,18 @@ impl Started {
                 self.log.display()
             )),
             // A daemon also exits with 2 if the program did, but then without this line.
-            (_, Some(REFUSED)) => why_it_cannot_start(&self.log).map(Refusal),
-            // The codes of ssh itself, and of a shell that cannot find or run `regrow`.
-            (Kind::Ssh(name), Some(126 | 127 | 255)) => Some(refusal!(
-                "ssh could not run a daemon on {name}: {}. It needs a login without a password, and Regrow at the same path as here.",
-                last_words()
-            )),
+            (_, Some(REFUSED)) if let Some(why) = why_it_cannot_start(&self.log) => Some(Refusal(why)),
+            // The codes of ssh itself, and of a shell that cannot find or run `regrow`. Other launchers fail with any.
+            (Kind::Ssh(name), Some(code))
+                if matches!(code, 126 | 127 | 255) || site.launcher.is_some() && !has_started() =>
+            {
+                Some(refusal!(
+                    "{} could not run a daemon on {name}: {}. {}.",
+                    remote::name(site),
+                    last_words(),
+                    remote::needs(site)
+                ))
+            }
             // A daemon that has run ends its log otherwise, whatever the program's code.
             (Kind::Local(name), Some(126)) if last_words().ends_with(build::NOT_ALONE) => {
                 Some(refusal!("machine {name}{CANNOT_START}{}.", last_words()))

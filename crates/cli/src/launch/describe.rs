@@ -6,12 +6,12 @@ use crate::args::programs::ProgramOptions;
 use crate::launch::input::Input;
 use crate::launch::installation::Installation;
 use crate::launch::slurm::Allocation;
-use crate::launch::{machines, program};
+use crate::launch::{machines, program, spares};
 use crate::words::{Result, count, refusal, say};
 use bytesize::ByteSize;
 use regrow_control::Founder;
 use regrow_job::tuning::FIRST_LOG_BUDGET;
-use regrow_job::{Description, FORMAT, JobDir, MOST_LOG_MEMORY, MOST_RANKS, Program};
+use regrow_job::{Description, FORMAT, JobDir, MOST_LOG_MEMORY, MOST_RANKS, Program, Site};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -65,10 +65,16 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
     // The first program that has no -n takes the slots that the others leave.
     let (least, open) =
         (total(programs.iter().map(|it| it.ranks)), wanted.iter().position(|it| it.ranks.is_none()));
-    let on = &super::binding::mapped_slots(&wanted[0].binding.over(&options.binding), &options.on)?;
+    let on = super::binding::mapped_slots(&wanted[0].binding.over(&options.binding), &options.on)?;
+    let given = open.is_none().then_some(least);
+    let on = &spares::settle(on, given, options.expect_loss_every, options.borrow_nodes)?;
+    if options.borrow_nodes && Allocation::of(on)?.is_none() {
+        say("warning: --borrow-nodes has no effect outside an allocation of Slurm's");
+    }
     let tasks = Allocation::of(on)?.map(|slurm| slurm.tasks(on).max(least));
     let ranks = if open.is_some() { tasks } else { Some(least) };
-    let hosts = machines::founders(on, ranks, id)?;
+    let mut site = machines::site(on, Site { borrows_nodes: options.borrow_nodes, ..Site::default() })?;
+    let (hosts, order) = machines::founders(on, &mut site, ranks, id)?;
     let slots = hosts.iter().filter(|host| !host.spare).map(|host| host.slots.unwrap_or(1));
     let ranks = ranks.unwrap_or_else(|| total(slots).max(least));
     if ranks > MOST_RANKS {
@@ -89,6 +95,11 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
     if options.rehearse && !options.protection {
         return Err(refusal!("a job with --protection off survives no rehearsal. Leave out one of the two."));
     }
+    if options.check_replay.is_some() && !options.protection {
+        return Err(refusal!(
+            "a job with --protection off keeps nothing to replay. Leave out that or --check-replay."
+        ));
+    }
     options.log_memory.map_or(Ok(()), |bytes| check_log_memory(bytes, ranks))?;
     let installation = Installation::find()?;
     installation.check_library()?;
@@ -99,6 +110,8 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         ));
     }
 
+    let mut blocks = order.deal(ranks, &hosts).concat();
+    blocks.sort_by_key(|block| block.start);
     let store = match &options.store {
         Some(store) => absolute(store)?,
         // The id shows in the name of a job directory, and whoever could guess the store's name could take it first.
@@ -112,12 +125,11 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         regrow_lib: installation.lib,
         environment,
         ranks,
-        first_placement: regrow_control::deal_ranks(ranks, &hosts)
-            .iter()
-            .map(|dealt| dealt.len() as u32)
-            .collect(),
+        first_placement: blocks.iter().map(|block| block.len() as u32).collect(),
         k,
         hosts,
+        order,
+        site,
         store,
         has_launcher: false,
         has_own_store: options.store.is_none(),
@@ -129,6 +141,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         rebalance_after: options.rebalance_after,
         on_event: event_hook(options.on_event.as_deref().unwrap_or_default())?,
         rehearses: options.rehearse,
+        check_replay_after: options.check_replay,
         log_memory: options.log_memory,
         log_spill: options.log_spill.unwrap_or(4 * options.log_memory.unwrap_or(FIRST_LOG_BUDGET)),
         omits_bundles: !options.bundles,

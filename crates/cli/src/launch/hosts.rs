@@ -3,6 +3,8 @@
 //! A host may have Slurm's ranges. Hosts with only commas between them share the words that follow the last.
 
 use crate::contact::address;
+use regrow_control::Order;
+use regrow_job::MOST_RANKS;
 use std::collections::HashMap;
 use std::num::{NonZeroU16, NonZeroU32};
 
@@ -20,20 +22,47 @@ pub struct Host {
     pub spare: bool,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hosts {
+    pub hosts: Vec<Host>,
+    /// Each time that the list comes to a host: its place in `hosts`, and the slots that it gets there.
+    turns: Vec<(usize, u32)>,
+}
+
+impl Hosts {
+    /// It has no turns unless the list comes back to a host that is no spare.
+    pub fn order(&self) -> Order {
+        let workers = Vec::from_iter((0..self.hosts.len()).filter(|&place| !self.hosts[place].spare));
+        let of_worker =
+            |&(place, slots): &(usize, u32)| Some((workers.binary_search(&place).ok()? as u32, slots));
+        let turns = Vec::from_iter(self.turns.iter().filter_map(of_worker));
+        Order(if turns.is_sorted_by_key(|turn| turn.0) { Vec::new() } else { turns })
+    }
+}
+
 /// Lines that repeat a host and port add to its slots, as they do for other launchers.
-pub fn parse(text: &str) -> Result<Vec<Host>, String> {
-    let (mut hosts, mut indices) = (Vec::<Host>::new(), HashMap::new());
+pub fn parse(text: &str) -> Result<Hosts, String> {
+    let (mut hosts, mut indices, mut turns) =
+        (Vec::<Host>::new(), HashMap::new(), Vec::<(usize, u32)>::new());
     for (number, line) in (1..).zip(text.lines()) {
         let at_line = |problem: String| format!("line {number}: {problem}");
         for host in parse_line(line).map_err(at_line)? {
             let index = *indices.entry((host.host.to_lowercase(), host.port)).or_insert(hosts.len());
+            let slots = host.slots.unwrap_or(1);
+            match turns.last_mut().filter(|last| last.0 == index) {
+                Some(last) => last.1 = last.1.saturating_add(slots),
+                None => turns.push((index, slots)),
+            }
             match hosts.get_mut(index) {
+                _ if turns.len() > MOST_RANKS as usize => {
+                    return Err(at_line(format!("there are slots for over {MOST_RANKS} ranks")));
+                }
                 None if index == MOST_HOSTS => {
                     return Err(at_line(format!("there are over {MOST_HOSTS} hosts")));
                 }
                 None => hosts.push(host),
                 Some(earlier) if (&earlier.rack, earlier.spare) == (&host.rack, host.spare) => {
-                    earlier.slots = Some(earlier.slots.unwrap_or(1).saturating_add(host.slots.unwrap_or(1)));
+                    earlier.slots = Some(earlier.slots.unwrap_or(1).saturating_add(slots));
                 }
                 Some(_) => return Err(at_line(format!("{} contradicts an earlier line", host.host))),
             }
@@ -42,24 +71,20 @@ pub fn parse(text: &str) -> Result<Vec<Host>, String> {
     if hosts.iter().all(|host| host.spare) {
         return Err(if hosts.is_empty() { "it names no host" } else { "every host is a spare" }.into());
     }
-    Ok(hosts)
+    Ok(Hosts { hosts, turns })
 }
 
 /// One list of hosts that gives each program's ranks to that program's own list. Without a number, it has one for each slot.
 pub fn in_turn(programs: &[(&str, Option<u32>)]) -> Result<String, String> {
     let mut shares: Vec<(String, u32)> = Vec::new();
     for &(list, ranks) in programs {
-        let hosts = parse(&lines_of(list))?;
+        let hosts = parse(&lines_of(list))?.hosts;
         let mut left =
             ranks.unwrap_or(hosts.iter().map(|it| it.slots.unwrap_or(1)).fold(0, u32::saturating_add));
         for (hosts_left, Host { host, slots, .. }) in (1..=hosts.len() as u32).rev().zip(hosts) {
             let share = slots.filter(|_| hosts_left > 1).unwrap_or(left.div_ceil(hosts_left)).min(left);
             if share == 0 {
                 break;
-            } else if shares.iter().rev().skip_while(|it| it.0 == host).any(|it| it.0 == host) {
-                return Err(format!(
-                    "{host} comes again after another. A machine starts with consecutive ranks, so reorder the programs"
-                ));
             }
             left -= share;
             shares.push((host, share));
@@ -168,6 +193,17 @@ fn expand(pattern: &str) -> Option<Vec<String>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn parse(text: &str) -> Result<Vec<Host>, String> {
+        super::parse(text).map(|list| list.hosts)
+    }
+
+    #[test]
+    fn a_list_has_an_order_only_if_it_comes_back_to_a_host_that_is_no_spare() {
+        let order = |text| super::parse(text).unwrap().order().0;
+        assert_eq!(order("a\na\ns spare\nb:3\na\nb"), [(0, 2), (1, 3), (0, 1), (1, 1)]);
+        assert_eq!([order("a\na\nb"), order("s spare\na\ns spare\na\nb")], [[], []]);
+    }
 
     #[test]
     fn every_field_is_read() {

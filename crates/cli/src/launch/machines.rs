@@ -2,43 +2,81 @@
 
 use crate::args::{MachineOptions, text_file};
 use crate::contact::address;
-use crate::launch::batch_hosts;
-use crate::launch::hosts::{self, Host};
+use crate::launch::hosts::{self, Host, Hosts};
 use crate::launch::slurm::Allocation;
-use crate::words::{Result, refusal};
-use regrow_control::Founder;
+use crate::launch::{batch_hosts, network, remote};
+use crate::words::{Result, refusal, say};
+use regrow_control::{Founder, Order};
+use regrow_job::Site;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
+/// What `options` and the variables say of the site. The rest stays as `before`.
+pub fn site(options: &MachineOptions, before: Site) -> Result<Site> {
+    let (is_simulated, is_slurms) = (options.machines.is_some(), Allocation::of(options)?.is_some());
+    let instead = match is_simulated {
+        true => "the machines of --machines are all within this computer",
+        false => "under Slurm, daemons are started with srun",
+    };
+    let names_launcher = options.launcher.is_some() || options.launcher_exec.is_some();
+    for (option, is_idle) in [
+        ("--launcher", names_launcher && (is_simulated || is_slurms)),
+        ("--interface", options.interface.is_some() && is_simulated),
+    ] {
+        is_idle.then(|| say(format_args!("warning: {option} has no effect: {instead}")));
+    }
+    let launcher = remote::launcher(options, before.launcher)?.filter(|_| !is_simulated && !is_slurms);
+    let interface = network::interface(options, before.interface)?.filter(|_| !is_simulated);
+    if let Some(interface) = interface.as_ref().filter(|_| std::env::var_os(network::SUFFIX).is_some()) {
+        say(format_args!("warning: {} has no effect: the job uses {interface}", network::SUFFIX));
+    }
+    Ok(Site { launcher, interface, ..before })
+}
+
 /// `ranks` tells which nodes of an allocation are left over. `random` chooses the addresses and ports
 /// that the user has left open.
-pub fn founders(options: &MachineOptions, ranks: Option<u32>, random: u64) -> Result<Vec<Founder>> {
+pub fn founders(
+    options: &MachineOptions,
+    site: &mut Site,
+    ranks: Option<u32>,
+    random: u64,
+) -> Result<(Vec<Founder>, Order)> {
     if let Some(allocation) = spanning_allocation(options)? {
         if options.racks.is_some() {
             return Err(refusal!(
                 "--racks goes with --machines. Under Slurm, the racks are those of its topology."
             ));
         }
-        return allocation.founders(options, ranks.unwrap_or_else(|| allocation.tasks(options)), random);
+        let ranks = ranks.unwrap_or_else(|| allocation.tasks(options));
+        return Ok((allocation.founders(options, site, ranks, random)?, Order::default()));
     }
     let allocated = batch_allocation(options)?;
     if options.machines.is_none()
-        && (options.spares.is_some() && allocated.is_none() || options.racks.is_some())
+        && (options.spare_count() > 0 && allocated.is_none() || options.racks.is_some())
     {
         return Err(refusal!(
             "--spares and --racks go with --machines. In a hosts file, write `spare` and `rack=R`."
         ));
     }
-    let mut founders = match listed_hosts(options)?.or(allocated) {
-        Some(hosts) => on_hosts(&hosts, address::port(random))?,
+    let (mut founders, order) = match listed_hosts(options)?.or(allocated) {
+        Some(listed) => (on_hosts(&listed.hosts, site, address::port(random))?, listed.order()),
         None => {
-            on_loopback(options.machines.unwrap_or(1), options.spares.unwrap_or(0), options.racks, random)?
+            if site.launcher.take().is_some()
+                && options.launcher.as_ref().or(options.launcher_exec.as_ref()).is_some()
+            {
+                say(
+                    "warning: --launcher has no effect: no hosts are named, so the job runs on this computer",
+                );
+            }
+            let machines = options.machines.unwrap_or(1);
+            (on_loopback(machines, options.spare_count(), options.racks, random)?, Order::default())
         }
     };
     for founder in &mut founders {
         founder.slots = options.slots.or(founder.slots);
     }
-    Ok(founders)
+    // As MPICH's `-ppn` does, `--slots` deals so many neighbours to each host.
+    Ok((founders, if options.slots.is_some() { Order::default() } else { order }))
 }
 
 /// The allocation whose nodes are the job's machines, unless that is only this node.
@@ -46,7 +84,7 @@ pub fn spanning_allocation(options: &MachineOptions) -> Result<Option<Allocation
     Ok(Allocation::of(options)?.filter(|allocation| !allocation.is_this_node()))
 }
 
-fn listed_hosts(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
+fn listed_hosts(options: &MachineOptions) -> Result<Option<Hosts>> {
     let (source, text) = match (&options.hosts, &options.host_list) {
         (Some(file), _) => {
             let source = format!("the hosts file {}", file.display());
@@ -60,22 +98,22 @@ fn listed_hosts(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
 }
 
 /// The hosts that PBS or LSF has allocated, unless `options` or Slurm name others.
-pub fn batch_allocation(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
+pub fn batch_allocation(options: &MachineOptions) -> Result<Option<Hosts>> {
     if options.names_machines() || Allocation::find()?.is_some() {
         return Ok(None);
     }
     let Some((source, text)) = batch_hosts::read()? else { return Ok(None) };
-    let (mut hosts, spares) = (parse(&source, &text)?, options.spares.unwrap_or(0) as usize);
-    if spares >= hosts.len() {
+    let (mut listed, spares) = (parse(&source, &text)?, options.spare_count() as usize);
+    if spares >= listed.hosts.len() {
         return Err(refusal!(
             "--spares {spares} leaves no host of the allocation for the ranks. Ask for more hosts, or fewer spares."
         ));
     }
-    hosts.iter_mut().rev().take(spares).for_each(|host| host.spare = true);
-    Ok(Some(hosts))
+    listed.hosts.iter_mut().rev().take(spares).for_each(|host| host.spare = true);
+    Ok(Some(listed))
 }
 
-fn parse(source: &str, text: &str) -> Result<Vec<Host>> {
+fn parse(source: &str, text: &str) -> Result<Hosts> {
     hosts::parse(text).map_err(|problem| {
         refusal!("{source} is malformed: {problem}. Write lines of `host[:slots] [port=P] [rack=R] [spare]`.")
     })
@@ -105,10 +143,12 @@ fn on_loopback(machines: u32, spares: u32, racks: Option<u32>, random: u64) -> R
     Ok((0..machines + spares).map(founder).collect())
 }
 
-fn on_hosts(hosts: &[Host], default_port: u16) -> Result<Vec<Founder>> {
+fn on_hosts(hosts: &[Host], site: &Site, default_port: u16) -> Result<Vec<Founder>> {
     let founder = |host: &Host| {
-        let ip = address::resolve(&host.host)
-            .map_err(|cause| refusal!("cannot find the host {}: {cause}. Check its name.", host.host))?;
+        let suffixed = network::suffixed(&host.host).filter(|_| site.interface.is_none());
+        let known_as = suffixed.as_ref().unwrap_or(&host.host);
+        let ip = address::resolve(known_as)
+            .map_err(|cause| refusal!("cannot find the host {known_as}: {cause}. Check its name."))?;
         let port = host.port.unwrap_or(default_port);
         let shares_host = hosts.iter().filter(|other| other.host == host.host).count() > 1;
         let name = if shares_host { format!("{}:{port}", host.host) } else { host.host.clone() };
@@ -116,6 +156,7 @@ fn on_hosts(hosts: &[Host], default_port: u16) -> Result<Vec<Founder>> {
         Ok(Founder { name, address: SocketAddr::new(ip, port), rack, slots: host.slots, spare: host.spare })
     };
     let mut founders = hosts.iter().map(founder).collect::<Result<Vec<_>>>()?;
+    network::move_onto_interface(site, &mut founders)?;
     check_addresses(&mut founders)?;
     Ok(founders)
 }
@@ -162,12 +203,14 @@ mod tests {
 
     #[test]
     fn daemons_that_share_a_host_are_named_by_port_and_share_its_rack() {
-        let founders = on_hosts(&hosts::parse("127.0.0.1 port=7\n127.0.0.1\n127.0.0.2").unwrap(), 9).unwrap();
+        let founders = on_hosts(
+            &hosts::parse("127.0.0.1 port=7\n127.0.0.1\n127.0.0.2").unwrap().hosts,
+            &Site::default(),
+            9,
+        )
+        .unwrap();
         let names: Vec<_> = founders.iter().map(|founder| founder.name.as_str()).collect();
         assert_eq!(names, ["127.0.0.1:7", "127.0.0.1:9", "127.0.0.2"]);
-        assert_eq!(
-            (&founders[0].rack, crate::launch::ssh::host(&founders[0])),
-            (&founders[1].rack, "127.0.0.1")
-        );
+        assert_eq!((&founders[0].rack, remote::host(&founders[0])), (&founders[1].rack, "127.0.0.1"));
     }
 }

@@ -11,9 +11,12 @@ pub mod hosts;
 pub mod input;
 pub mod installation;
 pub mod machines;
+pub mod network;
 pub mod program;
+pub mod remote;
+pub mod returns;
 pub mod slurm;
-pub mod ssh;
+pub mod spares;
 
 use crate::args::MachineOptions;
 use crate::console::{Console, Ending};
@@ -60,6 +63,7 @@ pub fn launch(
     }
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).for_each(|it| it.warn());
+    warn_of_spares(job, on, allocation.as_ref());
     let mut console = Console::new(job, tag_output)?;
     console.is_terse = manner == Manner::Mpiexec;
     let mut daemons = Daemons::found(job, allocation.as_ref())?;
@@ -82,6 +86,18 @@ pub fn launch(
     Ok(console.wait_for_printer(code, Some(signals)))
 }
 
+/// Only for a job that is meant to last, since most that have no spares are over in minutes.
+fn warn_of_spares(job: &JobDir, on: &MachineOptions, allocation: Option<&slurm::Allocation>) {
+    let description = job.description();
+    let is_lasting = on.spares.is_some() || description.archive_every.is_some();
+    let is_simulated =
+        allocation.is_none() && description.hosts.iter().all(|it| it.address.ip().is_loopback());
+    if is_lasting && !is_simulated && description.protection && description.k > 1 {
+        let warning = spares::Outlook::of(description, &job.history(&[]), allocation).warning();
+        warning.inspect(|text| say(format_args!("warning: {text}")));
+    }
+}
+
 fn supervise(
     job: &JobDir,
     allocation: Option<&slurm::Allocation>,
@@ -93,6 +109,7 @@ fn supervise(
     let mut interruption: Option<(i32, Time)> = None;
     let (mut next_chores, mut told_of_wait, mut proposed) = (Time::ZERO, false, None);
     allocation.inspect(|_| slurm::watch_for_reboots(job.path()));
+    let mut borrower = allocation.and_then(|it| slurm::Borrower::start(job, it, say));
     loop {
         // Slurm may take any time to grant a step, and ends the wait itself at the time limit.
         if !daemons.has_step() {
@@ -141,7 +158,8 @@ fn supervise(
             Some((signal, since)) if now - since >= INTERRUPT_WITHIN => return Ok(interrupted(signal)),
             Some((signal, _)) => console.propose(&Proposal::Interrupt { signal }),
             None => {
-                allocation.into_iter().for_each(|it| daemons.bring_back(job, it, &console.view().roster, now))
+                daemons.bring_back(job, allocation, &console.view().roster, now);
+                borrower.iter_mut().for_each(|it| it.follow(&console.view().roster));
             }
         }
     }

@@ -16,11 +16,11 @@ const LOST_KEPT: usize = 128;
 impl Ledger {
     pub(super) fn start(&mut self, berths: &[Berth]) {
         self.revise();
-        let mut absent = Vec::new();
-        for berth in berths {
-            match &berth.machine {
-                Some((id, machine)) => self.admit(*id, machine, berth.voter, self.unix_ms),
-                None => absent.push(berth),
+        let (founders, mut absent) = (Vec::from_iter(berths.chunk_by(|a, b| a.name == b.name)), Vec::new());
+        for &own in &founders {
+            match &own[0].machine {
+                Some((id, machine)) => self.admit(*id, machine, own[0].voter, self.unix_ms),
+                None => absent.push(own),
             }
         }
         self.lineage = self.seats.first().copied();
@@ -29,11 +29,11 @@ impl Ledger {
         let racks = BTreeSet::from_iter(self.live().map(|(_, machine)| &machine.rack)).len();
         let has_racks = (ENOUGH_RACKS..self.seats.len()).contains(&racks);
         *self.places_mut() =
-            Places::new(berths.iter().map(|it| Some(it.machine.as_ref()?.0)), self.k, width, has_racks);
+            Places::new(founders.iter().map(|it| Some(it[0].machine.as_ref()?.0)), self.k, width, has_racks);
         let listed = std::mem::take(&mut self.seats);
         self.seats = partners::interleave(&self.roster, &listed);
-        for berth in &absent {
-            let (machine, reason) = (berth.name.clone(), "it never started".into());
+        for own in &absent {
+            let (machine, reason) = (own[0].name.clone(), "it never started".into());
             self.record(What::MachineLost { machine, rack: String::new(), reason, silent_ms: 0 });
         }
         let present = self.seats.len();
@@ -42,7 +42,7 @@ impl Ledger {
                 "the job could not start. It needs {} machines, and only {present} came (not {}).\n\
                  Check that `regrow node` runs on each machine, and that they can reach each other.",
                 self.fewest_machines(),
-                list(absent.iter().map(|berth| &berth.name)),
+                list(absent.iter().map(|own| &own[0].name)),
             ));
         }
 
@@ -54,12 +54,12 @@ impl Ledger {
             }
         }
         let mut loads = Loads::new(self, homes.iter().flatten().copied());
-        for berth in absent {
+        for own in absent {
             // Nobody knows its size, but it was probably like the others.
             let size = self.roster.machines[&listed[0]].size;
-            let found =
-                loads.place_from(berth.ranks.len(), size, &[], |_, _| true).expect("a machine has come");
-            for (rank, home) in berth.ranks.clone().zip(found) {
+            let ranks = Vec::from_iter(own.iter().flat_map(|berth| berth.ranks.clone()));
+            let found = loads.place_from(ranks.len(), size, &[], |_, _| true).expect("a machine has come");
+            for (rank, home) in ranks.into_iter().zip(found) {
                 homes[rank as usize] = Some(home);
             }
         }
@@ -74,11 +74,11 @@ impl Ledger {
         Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
         self.await_ranks();
         self.partners = partners::found(width, &self.roster, &listed);
-        let blocks = berths
-            .iter()
-            .filter(|berth| !berth.ranks.is_empty())
-            .map(|berth| (berth.ranks.start, berth.machine.as_ref().map(|it| it.0)));
-        Arc::make_mut(&mut Arc::make_mut(&mut self.roster).balance).blocks = blocks.collect();
+        let balance = Arc::make_mut(&mut Arc::make_mut(&mut self.roster).balance);
+        for own in founders.iter().filter(|own| !own[0].ranks.is_empty()) {
+            balance.further.extend(own[1..].iter().map(|berth| (berth.ranks.start, balance.blocks.len())));
+            balance.blocks.push((own[0].ranks.start, own[0].machine.as_ref().map(|it| it.0)));
+        }
         self.repair_partners();
         self.append_sets();
         // Nothing has been carried yet, so there is nothing to sweep.

@@ -93,10 +93,10 @@ impl Binder {
 }
 
 fn place(job: &Description, name: &str, rank: Rank) -> Place {
-    let dealt = Vec::from_iter(job.hosts.iter().zip(regrow_control::deal_ranks(job.ranks, &job.hosts)));
-    let (home, _) = dealt.iter().find(|(_, ranks)| ranks.contains(&rank)).expect("every rank is dealt");
-    let beside = dealt.iter().filter(|(host, _)| crate::cores::is_one_computer(host.address, home.address));
-    let ranks = Vec::from_iter(beside.flat_map(|(_, ranks)| ranks.clone()));
+    let (home, dealt) = (&job.hosts[job.place_of(rank)], job.hosts.iter().zip(job.dealt()));
+    let beside = dealt.filter(|(host, _)| crate::cores::is_one_computer(host.address, home.address));
+    let mut ranks = Vec::from_iter(beside.flat_map(|(_, blocks)| blocks).flatten());
+    ranks.sort_unstable();
     let index = ranks.partition_point(|&other| other < rank);
     let share =
         |&rank: &Rank| job.program_of(rank).binding.as_ref().map_or(0, |it| it.share.count() as usize);

@@ -31,12 +31,7 @@ const LIMITS: [Resource; 7] = [
 
 /// The name of the machine to which `rank` was dealt.
 pub fn machine_of(job: &Description, rank: Rank) -> &str {
-    &job.hosts[place_of(job, rank)].name
-}
-
-fn place_of(job: &Description, rank: Rank) -> usize {
-    let mut dealt = regrow_control::deal_ranks(job.ranks, &job.hosts).into_iter();
-    dealt.position(|ranks| ranks.contains(&rank)).expect("every rank is dealt")
+    &job.hosts[job.place_of(rank)].name
 }
 
 /// Puts it on the board of a rank that is to start on the `cpus` of this `machine`.
@@ -49,7 +44,7 @@ pub fn post(
     launcher: &Launcher,
     blocking: &Blocking,
 ) -> io::Result<()> {
-    let dealt = &job.description().hosts[place_of(job.description(), board.rank())];
+    let dealt = &job.description().hosts[job.description().place_of(board.rank())];
     let mut here = examine(cpus, launcher, blocking)?;
     // If the first start has left nothing, the rank must still not share a name with its new neighbours.
     if dealt.name != machine && !dealt.address.ip().is_loopback() {

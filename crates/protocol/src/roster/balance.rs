@@ -34,6 +34,9 @@ pub struct Pace {
 pub struct Balance {
     /// A *block* is the neighbours that the start dealt to one founder. This is the first of each, and that founder if it came.
     pub blocks: Vec<(Rank, Option<MachineId>)>,
+    /// If the list of hosts came back to a founder: the first rank that it then got, and the block that those count to.
+    #[serde(default)]
+    pub further: BTreeMap<Rank, usize>,
     /// The ranks that are to get ready to move, and where to.
     pub moves: BTreeMap<Rank, MachineId>,
     /// The number of those moves, which no drain has.
@@ -60,7 +63,9 @@ impl Occupancy {
 
 impl Balance {
     pub fn block_of(&self, rank: Rank) -> usize {
-        self.blocks.partition_point(|&(first, _)| first <= rank).saturating_sub(1)
+        let block = self.blocks.partition_point(|&(first, _)| first <= rank).saturating_sub(1);
+        let first = self.blocks.get(block).map_or(0, |it| it.0.min(rank));
+        self.further.range(first..=rank).next_back().map_or(block, |(_, &block)| block)
     }
 }
 
@@ -78,7 +83,8 @@ impl Roster {
             let described = ranks.map(|rank| (self.balance.block_of(rank), rank, placement.incarnation));
             hosted.entry(placement.machine).or_default().extend(described);
         }
-        let occupancy = |id, ranks: Vec<(usize, Rank, Incarnation)>| {
+        let occupancy = |id, mut ranks: Vec<(usize, Rank, Incarnation)>| {
+            ranks.sort_unstable();
             let most = ranks.chunk_by(|a, b| a.0 == b.0).max_by_key(|part| {
                 let was_dealt = self.balance.blocks.get(part[0].0).is_some_and(|block| block.1 == Some(id));
                 (was_dealt, part.len(), Reverse(part[0].2))

@@ -27,13 +27,12 @@ pub use trial::rank as trial_rank;
 use crate::args::DoctorArgs;
 use crate::commands::run;
 use crate::launch::slurm::Allocation;
-use crate::launch::{binding, checks, describe};
+use crate::launch::{binding, checks, describe, spares};
 use crate::random;
 use crate::words::{Result, answer, count};
 use dialogue::{Plan, Request};
 use disks::Mark;
 use findings::{Findings, Topic};
-use regrow_control::deal_ranks;
 use regrow_job::Description;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -61,6 +60,13 @@ pub fn doctor(args: &DoctorArgs) -> Result<i32> {
 fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findings) -> Result<()> {
     let on = &args.run.options.on;
     check_layout(&job, findings);
+    if job.protection && job.k > 1 {
+        let outlook = spares::Outlook::of(&job, &[], Allocation::of(on)?.as_ref());
+        match outlook.warning() {
+            Some(text) => findings.warn(Topic::Job, text),
+            None => findings.note(Topic::Job, outlook.to_string()),
+        }
+    }
     if let Err(refusal) = checks::new_job(&job) {
         findings.fatal(Topic::Job, refusal.to_string());
     }
@@ -118,7 +124,7 @@ fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findin
 fn check_layout(job: &Description, findings: &mut Findings) {
     let (machines, k) = (job.hosts.len(), job.k as usize);
     let racks = job.hosts.iter().map(|host| &host.rack).collect::<BTreeSet<_>>().len();
-    let spares = deal_ranks(job.ranks, &job.hosts).iter().filter(|ranks| ranks.is_empty()).count();
+    let spares = spares::of(job);
     findings.note(
         Topic::Job,
         format!(

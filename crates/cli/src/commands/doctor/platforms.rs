@@ -4,7 +4,6 @@
 use super::findings::{Findings, Topic};
 use super::visits::Machine;
 use crate::words::count;
-use regrow_control::deal_ranks;
 use regrow_job::Description;
 use std::collections::BTreeMap;
 
@@ -12,8 +11,7 @@ pub fn compare(job: &Description, machines: &[Machine], findings: &mut Findings)
     // A machine on which no daemon could start has no platform.
     let machines = machines.iter().filter(|machine| machine.facts.cpu != 0);
     if job.protection {
-        let is_worker =
-            Vec::from_iter(deal_ranks(job.ranks, &job.hosts).iter().map(|ranks| !ranks.is_empty()));
+        let is_worker = Vec::from_iter(job.dealt().iter().map(|ranks| !ranks.is_empty()));
         compare_kinds(machines, &is_worker, job.k as usize, findings);
     }
 }

@@ -6,7 +6,6 @@ use super::visits::Machine;
 use crate::words::count;
 use crate::words::units::duration;
 use bytesize::ByteSize;
-use regrow_control::deal_ranks;
 use regrow_job::Description;
 use regrow_job::room::{BASIC_LOG_BUDGET, LEAST_STAGING, Pool, Room};
 use regrow_job::tuning::{
@@ -33,7 +32,7 @@ pub struct State {
 
 /// For each machine. A spare must be able to stand in for the busiest.
 pub fn ranks_to_host(job: &Description) -> Vec<u64> {
-    let dealt = Vec::from_iter(deal_ranks(job.ranks, &job.hosts).iter().map(|ranks| ranks.len() as u64));
+    let dealt = Vec::from_iter(job.ranks_dealt().into_iter().map(|ranks| ranks as u64));
     let most = dealt.iter().copied().max().unwrap_or(0);
     dealt.into_iter().map(|ranks| if ranks == 0 { most } else { ranks }).collect()
 }

@@ -3,9 +3,8 @@
 use super::dialogue::{Answer, Facts, Request};
 use super::findings::{Findings, Topic};
 use crate::args::MachineOptions;
-use crate::contact::address;
 use crate::launch::installation::Installation;
-use crate::launch::{daemons, machines, ssh};
+use crate::launch::{daemons, machines, remote};
 use crate::signals::Signals;
 use crate::words::{Result, refusal};
 use regrow_job::Description;
@@ -66,11 +65,7 @@ impl Visits {
         } else {
             for (host, name) in job.hosts.iter().zip(&names) {
                 let args = ["__examine", name].map(OsStr::new);
-                let mut command = Command::new(&regrow);
-                command.args(args);
-                let is_local = address::is_local(host.address.ip());
-                let command = if is_local { command } else { ssh::command(host, &regrow, &args) };
-                commands.push((command, std::slice::from_ref(name)));
+                commands.push((remote::command(&job.site, host, &regrow, &args), std::slice::from_ref(name)));
             }
         }
         daemons::allow_descriptors(2 * commands.len() as u64 + daemons::OWN_DESCRIPTORS);

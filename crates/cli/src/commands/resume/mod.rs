@@ -15,14 +15,14 @@ use crate::console;
 use crate::contact::address;
 use crate::contact::survey::Survey;
 use crate::launch::slurm::Allocation;
-use crate::launch::{Manner, binding, build, checks, describe, input, launch, machines};
+use crate::launch::{Manner, binding, build, checks, describe, input, launch, machines, network, spares};
 use crate::random;
 use crate::signals::Signals;
 use crate::words::way_on::when;
 use crate::words::{Result, refusal, say};
 use choice::Choice;
 use files::Files;
-use regrow_control::{Founder, JobState, Past};
+use regrow_control::{Founder, JobState, Order, Past};
 use regrow_job::{Description, InputCheck, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
 use regrow_protocol::roster::Roster;
@@ -270,16 +270,29 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
     for program in programs.iter_mut().filter(|_| options.binding != BindingOptions::default()) {
         program.binding = options.binding.binding(Variables(&|_| None))?;
     }
-    let on = &binding::mapped_slots(&options.binding, &options.on)?;
+    let on = binding::mapped_slots(&options.binding, &options.on)?;
+    let on = &spares::settle(on, Some(old.ranks), None, false)?;
     let is_allocated = Allocation::of(on)?.is_some() || machines::batch_allocation(on)?.is_some();
-    let hosts = if on.names_machines() || on.spares.or(on.racks).is_some() || is_allocated {
-        machines::founders(on, Some(old.ranks), random)?
+    let mut site = machines::site(on, old.site.clone())?;
+    let (hosts, order) = if on.names_machines() || on.spares.is_some() || on.racks.is_some() || is_allocated {
+        machines::founders(on, &mut site, Some(old.ranks), random)?
     } else {
-        undrained(old, roster)
-            .into_iter()
-            .map(|host| Founder { slots: on.slots.or(host.slots), ..host })
-            .collect()
+        let with_slots = |host: Founder| Founder { slots: on.slots.or(host.slots), ..host };
+        let mut hosts = Vec::from_iter(undrained(old, roster).into_iter().map(with_slots));
+        // Machines within one computer have names that no launcher knows.
+        if old.site.launcher.is_none() && hosts.iter().all(|host| host.address.ip().is_loopback()) {
+            site.launcher = None;
+        } else if site.interface != old.site.interface {
+            network::move_onto_interface(&site, &mut hosts)?;
+        }
+        let order = Some(old.order.clone()).filter(|order| on.slots.is_none() && order.fits(&hosts));
+        (hosts, order.unwrap_or_default())
     };
+    if order == Order::default() && old.order != order && on.slots.is_none() {
+        say(
+            "warning: ranks are dealt to these machines in blocks, and not in the order of the earlier list of hosts",
+        );
+    }
     // The k of a single machine was nobody's choice, and neither is it kept for one.
     let k = options.k.or(Some(old.k).filter(|_| old.hosts.len() > 1 && hosts.len() > 1));
     let is_on_loopback =
@@ -292,6 +305,8 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
     Ok(Description {
         k: describe::replicas(k, old.protection, &hosts)?,
         hosts,
+        order,
+        site,
         programs,
         has_launcher: !options.no_start,
         store,
@@ -302,6 +317,7 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
         on_event: options.on_event.as_deref().map_or(Ok(old.on_event.clone()), describe::event_hook)?,
         rehearses: false,
         network: options.network.or(&old.network)?,
+        check_replay_after: None,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         expect_loss_every: options.expect_loss_every.or(old.expect_loss_every),
         stores_all_copies: options

@@ -5,6 +5,9 @@ use crate::args::MachineOptions;
 use crate::words::{Result, refusal};
 use std::process::Command;
 
+/// Names the allocation for a command that runs outside it.
+pub(super) const NAMED: &str = "REGROW_ALLOCATION";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Allocation {
     /// The number that srun knows it by.
@@ -27,7 +30,41 @@ impl Allocation {
     }
 
     pub fn find() -> Result<Option<Allocation>> {
-        Allocation::read(|name| std::env::var(name).ok())
+        match std::env::var(NAMED).ok().filter(|id| !id.is_empty()) {
+            Some(id) => Allocation::named(&id),
+            None => Allocation::read(|name| std::env::var(name).ok()),
+        }
+    }
+
+    /// One that this process is outside of, as from `salloc --no-shell`. Its nodes are taken to be alike.
+    fn named(id: &str) -> Result<Option<Allocation>> {
+        let nodes = commands::Standing::of(id)?.nodes;
+        let record = commands::ask("scontrol", &["show", "job", id])?;
+        let number = |name| {
+            commands::field(&record, name)?.split(':').next()?.parse::<usize>().ok().filter(|&it| it > 0)
+        };
+        let tasks =
+            number("NtasksPerN:B:S:C").unwrap_or(number("NumTasks").unwrap_or(1).div_ceil(nodes.len()));
+        Allocation::read(|name| match name {
+            "SLURM_JOB_ID" => Some(id.to_owned()),
+            "SLURM_JOB_NODELIST" => Some(nodes.join(",")),
+            "SLURM_JOB_NUM_NODES" => Some(nodes.len().to_string()),
+            "SLURM_TASKS_PER_NODE" => Some(format!("{tasks}(x{})", nodes.len())),
+            _ => None,
+        })
+    }
+
+    /// The same for one task of a step that Regrow has started. Its variables describe that step, so no nodes are known.
+    pub(super) fn of_task(name: &str) -> Allocation {
+        let variable = |name| std::env::var(name).ok();
+        Allocation {
+            id: variable("SLURM_JOB_ID").unwrap_or(name.into()),
+            name: name.into(),
+            nodes: String::new(),
+            slots: Vec::new(),
+            this_node: variable("SLURMD_NODENAME"),
+            is_heterogeneous: variable("SLURM_HET_SIZE").is_some(),
+        }
     }
 
     fn read(variable: impl Fn(&str) -> Option<String>) -> Result<Option<Allocation>> {
@@ -66,6 +103,11 @@ impl Allocation {
         Ok(Some(Allocation { id, name, nodes, slots, this_node, is_heterogeneous }))
     }
 
+    /// How many nodes it began with.
+    pub fn size(&self) -> u32 {
+        self.slots.len() as u32
+    }
+
     /// `None` if there is no limit, or Slurm does not say.
     pub fn time_left(&self) -> Option<std::time::Duration> {
         commands::Standing::of(&self.name).ok()?.time_left
@@ -78,7 +120,7 @@ impl Allocation {
 
     /// The ranks of a job that does not say: one for each task, apart from those of the spares.
     pub fn tasks(&self, options: &MachineOptions) -> u32 {
-        let workers = self.slots.len().saturating_sub(options.spares.unwrap_or(0) as usize);
+        let workers = self.slots.len().saturating_sub(options.spare_count() as usize);
         self.slots[..workers].iter().map(|&slots| options.slots.unwrap_or(slots)).fold(0, u32::saturating_add)
     }
 

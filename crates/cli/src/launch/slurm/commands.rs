@@ -5,11 +5,21 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 /// They say where Slurm is, and who is asking.
-const KEPT: [&str; 3] = ["SLURM_CONF", "SLURM_CONF_SERVER", "SLURM_JWT"];
+const KEPT: [&str; 7] = [
+    "SLURM_CONF",
+    "SLURM_CONF_SERVER",
+    "SLURM_CLUSTERS",
+    "SLURM_WORKING_CLUSTER",
+    "SLURM_JWT",
+    "SLURM_SACK_KEY",
+    "SLURM_SACK_JWKS",
+];
 
 /// One of Slurm's commands. It would take most variables of its kind as options, which were meant for ranks.
 pub fn command(program: &str) -> Command {
     let mut command = Command::new(program);
+    // A job that it submits has an allocation of its own.
+    command.env_remove(super::allocation::NAMED);
     for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
         let is_option =
             ["SLURM_", "SRUN_", "SQUEUE_", "SCANCEL_"].iter().any(|start| name.starts_with(start));
@@ -49,6 +59,15 @@ pub fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|word| word.strip_prefix(name)?.strip_prefix('='))
 }
 
+/// The options with which sbatch puts a job where the one with this `record` is, and charges it alike.
+pub fn options_like(record: &str) -> Vec<String> {
+    let option = |(option, name)| {
+        field(record, name).filter(|&it| it != "(null)").map(|it| format!("--{option}={it}"))
+    };
+    let names = [("partition", "Partition"), ("account", "Account"), ("qos", "QOS")];
+    names.into_iter().filter_map(option).collect()
+}
+
 /// What an allocation is now. Slurm takes failed nodes out of it, and an operator may change its limit.
 pub struct Standing {
     /// Where the batch script runs, or ran.
@@ -61,8 +80,8 @@ pub struct Standing {
 impl Standing {
     pub fn of(allocation: &str) -> Result<Standing> {
         let lines = ask("squeue", &["--noheader", "--jobs", allocation, "--sort=i", "--format=%B %L %N"])?;
-        // A heterogeneous job has one for each component.
-        let line = lines.lines().next().unwrap_or_default();
+        // A heterogeneous job has one for each component. With `SLURM_CLUSTERS` there may be a heading.
+        let line = lines.lines().find(|line| !line.starts_with("CLUSTER:")).unwrap_or_default();
         let [batch_host, time_left, nodes] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             return Err(refusal!(
                 "Slurm job {allocation} has no nodes any more. Get a new allocation, or unset SLURM_JOB_ID to run without Slurm."

@@ -8,6 +8,13 @@ use super::commands::{ask, field};
 impl Allocation {
     /// What to tell the user, unless the allocation is known to outlive a node.
     pub fn warning(&self) -> Option<String> {
+        if std::env::var("SLURM_DISTRIBUTION").is_ok_and(|it| it.starts_with("arbitrary")) {
+            return Some(format!(
+                "Slurm job {} has --distribution=arbitrary. From 26.11, Slurm ends such a job when any one node fails, in \
+                 spite of --no-kill. Leave that option out: Regrow does not follow it.",
+                self.name
+            ));
+        }
         let record = ask("scontrol", &["show", "job", &self.name]).unwrap_or_default();
         let is_batch = field(&record, "BatchFlag") != Some("0");
         let in_variable = || {

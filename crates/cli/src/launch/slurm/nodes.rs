@@ -4,28 +4,35 @@ use super::Allocation;
 use super::commands::{self, Standing, field};
 use crate::args::MachineOptions;
 use crate::contact::address;
-use crate::launch::machines;
+use crate::launch::installation::Installation;
+use crate::launch::network::{self, SUFFIX};
+use crate::launch::{build, machines};
 use crate::words::{Result, count, refusal, say};
 use regrow_control::Founder;
+use regrow_job::Site;
 use std::collections::{HashMap, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::process::Stdio;
 
-/// Added to a node's name, it gives the node's address on the network that the job should use.
-const SUFFIX: &str = "REGROW_NODE_SUFFIX";
 const ANSWER: &str = r#"echo "here $SLURMD_NODENAME $SLURM_TOPOLOGY_ADDR""#;
 
 impl Allocation {
     /// The machines of a job of `ranks`. Nodes that it does not need are spares.
-    pub fn founders(&self, options: &MachineOptions, ranks: u32, random: u64) -> Result<Vec<Founder>> {
-        let spares = options.spares.unwrap_or(0) as usize;
+    pub fn founders(
+        &self,
+        options: &MachineOptions,
+        site: &Site,
+        ranks: u32,
+        random: u64,
+    ) -> Result<Vec<Founder>> {
+        let spares = options.spare_count() as usize;
         if spares >= self.slots.len() {
             return Err(refusal!(
                 "--spares {spares} leaves no node of Slurm job {} for the ranks. Ask for more nodes, or fewer spares.",
                 self.name
             ));
         }
-        let mut founders = self.machines(address::port(random), random, false)?;
+        let mut founders = self.machines(site, address::port(random), random, false)?;
         // Spares are there to stand in, also for nodes that failed before the start.
         let mut left = ranks;
         for (index, founder) in founders.iter_mut().enumerate() {
@@ -52,8 +59,9 @@ impl Allocation {
     }
 
     /// The nodes that are alive, each with its slots. `on_loopback` if their job is known to be within one computer.
-    pub fn machines(&self, port: u16, random: u64, on_loopback: bool) -> Result<Vec<Founder>> {
-        let racks = self.call_the_roll()?;
+    pub fn machines(&self, site: &Site, port: u16, random: u64, on_loopback: bool) -> Result<Vec<Founder>> {
+        let mut racks = self.call_the_roll()?;
+        let chosen = site.interface.as_ref().map(|it| self.addresses_on(it, &mut racks)).transpose()?;
         // A site may hide this table. Names are addresses too, unless it says otherwise.
         let table = commands::ask("scontrol", &["--oneliner", "show", "nodes"]).unwrap_or_default();
         let entry = |(row, line)| Some((field(line, "NodeName")?, (row, field(line, "NodeAddr")?)));
@@ -62,11 +70,9 @@ impl Allocation {
         let mut machines = Vec::new();
         for (name, &slots) in commands::names(&self.nodes)?.into_iter().zip(&self.slots) {
             let Some(rack) = racks.get(&name).cloned() else { continue };
-            let host = match std::env::var(SUFFIX) {
-                Ok(suffix) => format!("{name}{suffix}"),
-                Err(_) => table.get(&*name).map_or(&*name, |&(_, host)| host).to_owned(),
-            };
-            let ip = address::resolve(&host).map_err(|cause| {
+            let listed = || table.get(&*name).map_or(&*name, |&(_, host)| host).to_owned();
+            let host = network::suffixed(&name).unwrap_or_else(listed);
+            let ip = chosen.as_ref().map_or_else(|| address::resolve(&host), |all| Ok(all[&name])).map_err(|cause| {
                 refusal!(
                     "cannot find {host}, the address of node {name}: {cause}. Set {SUFFIX} to what must follow a node's name to make its address."
                 )
@@ -85,6 +91,35 @@ impl Allocation {
         }
         machines::check_addresses(&mut machines)?;
         Ok(machines)
+    }
+
+    /// Each node's address on `interface`. One that has none, as when its link is down, is taken out of `nodes`.
+    fn addresses_on(
+        &self,
+        interface: &str,
+        nodes: &mut HashMap<String, String>,
+    ) -> Result<HashMap<String, IpAddr>> {
+        let mut srun = self.srun(&Vec::from_iter(nodes.keys().map(String::as_str)));
+        srun.args(build::words_to_run(&Installation::find()?.executable)).args(["__address", interface]);
+        let output =
+            srun.stdin(Stdio::null()).output().map_err(|cause| refusal!("cannot run srun: {cause}."))?;
+        let addresses = HashMap::from_iter(network::answers(&output));
+        let mut absent =
+            Vec::from_iter(nodes.extract_if(|node, _| !addresses.contains_key(node)).map(|it| it.0));
+        absent.sort();
+        if absent.len() > nodes.len() {
+            return Err(refusal!(
+                "cannot learn the address of {} on {interface}: {}. Give --interface a network that every node is on.",
+                count(absent.len(), "node"),
+                network::last_words(&output)
+            ));
+        } else if !absent.is_empty() {
+            say(format_args!(
+                "going on without {}, for want of an address on {interface}",
+                absent.join(", ")
+            ));
+        }
+        Ok(addresses)
     }
 
     /// The rack of each node that can run a task.

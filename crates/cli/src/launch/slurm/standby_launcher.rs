@@ -1,17 +1,18 @@
 //! Standing in for the batch script, after the node that ran it has failed.
 //!
 //! Under `--no-kill` Slurm may let such a job run on, and so does Regrow. But nobody would collect its
-//! output, hear that its time is nearly up, or give its nodes back when it ends. So a few nodes have a
-//! standby launcher each, and the first of those that Slurm still counts does all three.
+//! output, make up for its lost nodes, hear that its time is nearly up, or give its nodes back when it ends.
+//! So a few nodes have a standby launcher each, and the first of those that Slurm still counts does all that.
 
-use super::Allocation;
-use super::commands::{Standing, ask, field};
+use super::commands::{Standing, ask, field, options_like};
 use super::no_kill::script;
 use super::task::daemons_step_name;
+use super::{Allocation, Borrower};
 use crate::args::programs::continued_lines;
 use crate::commands::run::has_default_directory;
 use crate::contact::survey::Survey;
 use crate::launch::build;
+use crate::launch::daemons::Daemons;
 use crate::launch::installation::Installation;
 use crate::words::{self, Result, say};
 use clap::Args;
@@ -25,7 +26,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A job that loses a sixth of its nodes loses all of these, and the batch host, once in 8,000 times.
 const STANDBY_LAUNCHERS: usize = 4;
@@ -37,7 +38,7 @@ const STEP_NAME: &str = "regrow-standby";
 /// With so little time left, the allocation is not kept for other work.
 const LAST_MOMENT: Duration = Duration::from_secs(2 * 60);
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct Orders {
     job: PathBuf,
     allocation: String,
@@ -86,6 +87,8 @@ impl Orders {
         let _unheeded = regrow_node::SignalRelay::catch(Duration::ZERO);
         let (job, regrow, period) = (JobDir::open(&self.job)?, Installation::find()?.executable, period());
         let (mut console, mut has_taken_over) = (None::<Child>, false);
+        let (allocation, mut returned, mut borrower, began) =
+            (Allocation::of_task(&self.allocation), Daemons::default(), None, Instant::now());
         loop {
             std::thread::sleep(period);
             // Slurm's controller may be away for a while.
@@ -100,6 +103,8 @@ impl Orders {
             }
             if !std::mem::replace(&mut has_taken_over, true) {
                 super::watch_for_reboots(&self.job);
+                let orders = self.clone();
+                borrower = Borrower::start(&job, &allocation, move |text| orders.tell(text));
                 if self.can_resume()
                     && let Err(cause) = self.submit_requeuer(&batch_host)
                 {
@@ -115,14 +120,31 @@ impl Orders {
             }
             // A rank may hold something for a while that no archive can bring back, so a refusal is not the last word.
             if time_left.is_some_and(|left| left < MARGIN) && job.committed_end().is_none() {
+                borrower = None;
                 self.stop_and_requeue(&regrow);
+            } else if let Some(survey) =
+                Survey::take(&job).ok().filter(|it| it.end.is_none() && it.view.has_quorum)
+            {
+                returned.reap();
+                returned.bring_back(&job, Some(&allocation), &survey.view.roster, began.elapsed());
+                borrower.iter_mut().for_each(|it| it.follow(&survey.view.roster));
             }
             if console.as_mut().is_some_and(|console| matches!(console.try_wait(), Ok(None))) {
                 continue;
             }
             // A console may leave on a guess, for which no job should be cancelled.
             match console.as_ref().and_then(|_| job.committed_end().or_else(|| halt_of_most(&job, &nodes))) {
-                Some(end) => self.give_nodes_back(end.code),
+                Some(end) => {
+                    borrower = None;
+                    // The script that the requeue brings back bounds how often this happens.
+                    if end.halted && job.newest_archive().is_some() && self.can_resume() {
+                        self.requeue(
+                            "the job has halted, and goes back into the queue to go on from its archive",
+                        );
+                    } else {
+                        self.give_nodes_back(end.code);
+                    }
+                }
                 None => console = self.attach(&regrow).inspect_err(|cause| say(cause)).ok(),
             }
         }
@@ -155,11 +177,15 @@ impl Orders {
             Err(cause) => return self.tell(format_args!("cannot run `regrow stop`: {cause}")),
         }
         if self.can_resume() {
-            self.await_other_work();
-            self.tell("the job has stopped, and goes back into the queue");
-            if let Err(cause) = ask("scontrol", &["requeue", &self.allocation]) {
-                self.tell(cause);
-            }
+            self.requeue("the job has stopped, and goes back into the queue");
+        }
+    }
+
+    fn requeue(&self, why: &str) {
+        self.await_other_work();
+        self.tell(why);
+        if let Err(cause) = ask("scontrol", &["requeue", &self.allocation]) {
+            self.tell(cause);
         }
     }
 
@@ -188,9 +214,7 @@ impl Orders {
                  scontrol update JobId={name} ExcNodeList='{excluded}'; scontrol release {name}"
             ),
         ];
-        for (option, name) in [("partition", "Partition"), ("account", "Account"), ("qos", "QOS")] {
-            args.extend(value(name).map(|value| format!("--{option}={value}")));
-        }
+        args.extend(options_like(&record));
         let small = "--job-name=regrow-requeue --kill-on-invalid-dep=yes --nodes=1 --ntasks=1 --time=5 \
                      --output=/dev/null --error=/dev/null";
         ask("sbatch", &Vec::from_iter(small.split(' ').chain(args.iter().map(String::as_str)))).map(drop)
@@ -201,9 +225,14 @@ impl Orders {
         // This job's own steps never end if a node has crashed under them.
         let own = daemons_step_name(&self.job);
         let idle = ["batch", "extern", "interactive", "regrow", STEP_NAME, &own];
+        // With `enable_stepmgr` the batch host kept the list of steps, so there may be none to be had.
+        let record = ask("scontrol", &["show", "job", &self.allocation]).unwrap_or_default();
+        let is_list_lost = field(&record, "StepMgrEnabled") == Some("Yes");
         let is_alone = || {
             let steps = ask("squeue", &["--noheader", "--steps", "--jobs", &self.allocation, "--format=%j"]);
-            steps.is_ok_and(|names| names.lines().all(|it| idle.contains(&it.trim())))
+            steps.map_or(is_list_lost, |names| {
+                names.lines().all(|it| idle.contains(&it.trim()) || it.starts_with("CLUSTER:"))
+            })
         };
         let is_too_late = || {
             Standing::of(&self.allocation).is_ok_and(|it| it.time_left.is_some_and(|left| left < LAST_MOMENT))

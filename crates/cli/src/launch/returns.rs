@@ -1,6 +1,6 @@
-//! When to try a lost node again. Slurm leaves one that reboots quickly in the allocation, with no task on it.
+//! When to try a lost machine again. Slurm leaves a node that reboots quickly in the allocation, with no task on it.
 //!
-//! Slurm is not asked which nodes are back, since a site may hide that. An srun of one node finds out, and harms no other.
+//! Nobody is asked which are back, since a site may hide that. An ssh, or an srun of one node, finds out and harms no other.
 
 use regrow_control::Founder;
 use regrow_protocol::roster::{Machine, Roster};
