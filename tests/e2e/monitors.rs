@@ -49,6 +49,13 @@ fn a_job_with_a_monitor_writes_archives_and_has_no_doubt_unless_it_is_resumed() 
 }
 
 #[test]
+fn a_monitor_that_appends_to_a_log_is_warned_of_before_any_failure() {
+    let mut job = monitored("", WAYS[0]);
+    job.wait_for_warning("beside it, which changes files");
+    job.stop();
+}
+
+#[test]
 fn a_job_goes_on_without_a_trusted_monitor_after_a_resume() {
     for way in WAYS {
         let mut job = monitored(TRUST, way);

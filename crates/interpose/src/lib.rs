@@ -72,7 +72,7 @@ pub use gate::collectors::SideStack;
 pub use order::entries;
 pub use order::notes as thread_notes;
 pub use order::timers::is_for_this_thread as has_own_timers;
-pub use outage::{LONGEST_OUTAGE, is_outage};
+pub use outage::{LONGEST_OUTAGE, is_outage, is_outage_general};
 pub use patch::{divert_instructions, wrap_imports};
 pub use regrow_sys::limits::lift_limits;
 pub use regrow_sys::{halt_by, process::has_had_threads, process::thread, role::is_rank};

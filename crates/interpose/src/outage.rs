@@ -7,6 +7,7 @@ use regrow_protocol::roster::SEE_TO_SERVER;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::{Returned, halt_by};
+use regrow_undo::outage::wait_out_general;
 pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
 use std::os::fd::BorrowedFd;
@@ -19,7 +20,11 @@ const QUIET: Duration = Duration::from_secs(5);
 pub fn patiently<T>(attempt: impl FnMut(Duration) -> Result<T>) -> Result<T> {
     let _lifted = lift_limits();
     // No thread can start while the user is at the limit on processes.
-    regrow_undo::outage::wait_out(|&errno| is_outage(errno) || errno == Errno::AGAIN, attempt)
+    wait_out_general(is_outage_general, |&errno| is_outage(errno) || errno == Errno::AGAIN, attempt)
+}
+
+pub fn is_outage_general() -> bool {
+    regrow_sys::role::find_board().is_some_and(|board| board.is_outage_general() && !board.is_dismissed())
 }
 
 /// The same in the job directory, for a process that has no session. Any other error halts the job.
@@ -59,7 +64,7 @@ impl Session<'_> {
                 if waited > QUIET {
                     self.warn_once("outage", || {
                         let cause = if is_outage(*errno) { "reach the file server to " } else { "" };
-                        format!("cannot {cause}{doing}, and will try for up to five minutes: {errno}")
+                        format!("cannot {cause}{doing}, and will try for up to five minutes, or while most machines cannot: {errno}")
                     });
                 }
             })

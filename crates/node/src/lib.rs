@@ -66,6 +66,7 @@ mod mounts;
 mod notice;
 mod oom;
 mod orphans;
+mod outages;
 mod pace;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;

@@ -9,6 +9,7 @@ use crate::event_loop::EventLoop;
 use crate::heap::Holes;
 use crate::late_close::LateClose;
 use crate::lookout::Lookout;
+use crate::outages::OutageWatch;
 use crate::rank_process::RankProcess;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
@@ -66,7 +67,8 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 
     disown_calls(&event_loop.state);
-    let mut parting = serve(&mut event_loop, &signal)?;
+    let mut outages = OutageWatch::new(&event_loop.state.job);
+    let mut parting = serve(&mut event_loop, &mut outages, &signal)?;
     event_loop.state.rank_processes.values_mut().for_each(RankProcess::evict);
     let disowning = disown_calls(&event_loop.state);
     let has_served = options.has_served || event_loop.view.roster.version > 0;
@@ -103,8 +105,9 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
             );
             // Nobody waits for this machine any more, so it can wait for a file server that it has lost too.
             drop(watchdog);
-            leave_contacts(&event_loop, &blocking);
-            None
+            let signalled = await_file_systems(&mut outages, &event_loop, &signal, &blocking);
+            signalled.is_none().then(|| leave_contacts(&event_loop, &blocking));
+            signalled
         }
         Parting::Superseded => {
             tracing::warn!(
@@ -133,7 +136,7 @@ fn is_ignored(signal: i32) -> bool {
     }
 }
 
-fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting> {
+fn serve(event_loop: &mut EventLoop, outages: &mut OutageWatch, signal: &AtomicUsize) -> io::Result<Parting> {
     let (mut lookout, mut holes) = (Lookout::new(), Holes::default());
     let mut rehearsal = Rehearsal::default();
     loop {
@@ -154,6 +157,7 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
         {
             return Ok(Parting::Superseded);
         }
+        outages.tick(&event_loop.state, &event_loop.view);
         lookout.count_marks(&event_loop.state, &event_loop.view);
         lookout.give_heartbeat(&event_loop.state, &event_loop.view);
         lookout.tell_of_losses(&event_loop.state, &event_loop.view, &event_loop.clients.mesh);
@@ -300,6 +304,23 @@ fn write_exit_record(
     }
     event_loop.clients.tell_console(&event_loop.state, &Reply::Goodbye);
     Ok(code)
+}
+
+/// Gives the code to exit with, if a signal has come first.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn await_file_systems(
+    outages: &mut OutageWatch,
+    event_loop: &EventLoop,
+    signal: &AtomicUsize,
+    _: &Blocking,
+) -> Option<i32> {
+    while !outages.is_mended(&event_loop.state.workers) {
+        if let number @ 1.. = signal.load(Ordering::Relaxed) {
+            return Some(128 + number as i32);
+        }
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    None
 }
 
 /// Its successor must find the job, and a copy of the job's directory names only the founders.

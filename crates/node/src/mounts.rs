@@ -14,6 +14,18 @@ pub fn shared(_: &Blocking) -> BTreeSet<u32> {
     shared_in(&String::from_utf8_lossy(&table)).iter().map(|path| crc32fast::hash(path.as_bytes())).collect()
 }
 
+/// The paths of those that are mounted now, and of any of FUSE.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+pub fn served(_: &Blocking) -> Vec<String> {
+    let table = std::fs::read("/proc/self/mounts").unwrap_or_default();
+    let table = String::from_utf8_lossy(&table);
+    let is_served = |kind: &str| {
+        kind != "autofs" && SHARED.split(' ').any(|it| it == kind) || kind.split('.').next() == Some("fuse")
+    };
+    let mounts = table.lines().filter_map(|line| line.split(' ').nth(1).zip(line.split(' ').nth(2)));
+    mounts.filter(|(_, kind)| is_served(kind)).map(|(path, _)| path.replace(r"\040", " ")).collect()
+}
+
 fn shared_in(table: &str) -> Vec<&str> {
     let mounts = table.lines().filter_map(|line| line.split(' ').nth(1).zip(line.split(' ').nth(2)));
     let automatic =

@@ -68,6 +68,11 @@ impl StopDetector {
         }
     }
 
+    pub fn has_any_in_file_system(&self) -> bool {
+        let stopped = self.stopped.lock().unwrap_or_else(PoisonError::into_inner);
+        stopped.values().any(|stop| stop.by == StoppedBy::FileSystem)
+    }
+
     pub fn stop_of(&self, incarnation_id: IncarnationId) -> Option<Stop> {
         self.stopped.lock().unwrap_or_else(PoisonError::into_inner).get(&incarnation_id).copied()
     }

@@ -1,6 +1,6 @@
 //! Captures the rank when its daemon asks, and picks up again in a process restored from that.
 
-use regrow_interpose::{LONGEST_OUTAGE, Outside, is_outage};
+use regrow_interpose::{LONGEST_OUTAGE, Outside, is_outage, is_outage_general};
 use regrow_protocol::machine::Verdict;
 use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
@@ -154,6 +154,7 @@ impl Checkpointer {
     fn put_off(&mut self, error: CaptureError, now: Duration) -> Result<(), CaptureError> {
         let is_over = match &error {
             CaptureError::System { source, .. } if Errno::from_io_error(source).is_some_and(is_outage) => {
+                self.outage_began.take_if(|_| is_outage_general());
                 now.saturating_sub(*self.outage_began.get_or_insert(now)) > LONGEST_OUTAGE
             }
             _ => {

@@ -89,6 +89,8 @@ struct Layout {
     fences: [u8; FENCE_KINDS],
     pause: [u64; 2],
     is_machine_marked: u32,
+    is_outage_general: u32,
+    warning: [u8; LONGEST_COMPLAINT],
     cpus: [u64; 16],
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
@@ -816,6 +818,27 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_machine_marked(&self) {
         self.set_word(at!(is_machine_marked), 1);
+    }
+
+    /// Whether most of the job's machines get no answer from a file server that it needs, as this one does.
+    pub fn is_outage_general(&self) -> bool {
+        self.word(at!(is_outage_general)) != 0
+    }
+
+    pub fn set_outage_general(&self, is: bool) {
+        self.set_word(at!(is_outage_general), is.into());
+    }
+
+    /// For a process that is no rank. It continues a sentence that starts with the rank's name.
+    pub fn set_warning(&self, text: &str) {
+        self.set_text(at!(warning), text);
+    }
+
+    pub fn take_warning(&self) -> Option<String> {
+        (self.word(at!(warning)) != 0)
+            .then(|| self.text(at!(warning)))
+            .flatten()
+            .inspect(|_| self.set_warning(""))
     }
 
     fn await_daemon(&self, is_pending: impl Fn() -> bool) {

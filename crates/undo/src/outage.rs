@@ -34,17 +34,29 @@ pub fn outlast<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
 /// failed. This does not call the C library.
 pub fn wait_out<T, E>(
     may_pass: impl Fn(&E) -> bool,
+    attempt: impl FnMut(Duration) -> Result<T, E>,
+) -> Result<T, E> {
+    wait_out_general(|| false, may_pass, attempt)
+}
+
+/// The same, but the limit counts only from when the outage last `is_general`. No other machine would do better then,
+/// and nor would a resume.
+pub fn wait_out_general<T, E>(
+    is_general: impl Fn() -> bool,
+    may_pass: impl Fn(&E) -> bool,
     mut attempt: impl FnMut(Duration) -> Result<T, E>,
 ) -> Result<T, E> {
     let now = || Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-    let (mut began, mut waited) = (None, Duration::ZERO);
+    let (mut began, mut waited, mut excused) = (None, Duration::ZERO, Duration::ZERO);
     loop {
         let outcome = attempt(waited);
         if !outcome.as_ref().is_err_and(&may_pass) {
             return outcome;
         }
         waited = now().saturating_sub(*began.get_or_insert_with(now));
-        if waited > LONGEST_OUTAGE {
+        if is_general() {
+            excused = waited;
+        } else if waited - excused > LONGEST_OUTAGE {
             return outcome;
         }
         let pause = waited.clamp(Duration::from_millis(10), Duration::from_secs(1));

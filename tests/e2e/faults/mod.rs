@@ -12,6 +12,7 @@ mod lanes;
 mod logger_lanes;
 mod machines;
 mod moments;
+mod mounts;
 mod network;
 mod outages;
 mod random;

@@ -212,6 +212,7 @@ impl Ledger {
         self.signalled.remove(&id);
         self.forget_store(id);
         self.forget_gray(id);
+        self.forget_outage(id);
         self.forget_pace(id);
         self.balancing.mounts.remove(&id);
         self.stir();

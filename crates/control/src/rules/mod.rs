@@ -14,6 +14,7 @@ mod gray;
 mod links;
 mod machines;
 mod orders;
+mod outages;
 mod partners;
 mod places;
 mod placing;
@@ -75,7 +76,7 @@ pub enum Command {
     ReviewBalance(u64),
 }
 
-/// One founder's part in the start.
+/// One founder's part in the start. A founder with several blocks of ranks has as many berths in a row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Berth {
     pub name: String,
@@ -132,9 +133,10 @@ pub struct Ledger {
     signalled: BTreeSet<MachineId>,
     /// The first rank that was restarted from or on each machine.
     restarts: BTreeMap<MachineId, Rank>,
-    /// The number of each live machine's latest report on its store, and on whether it is gray.
+    /// The number of each live machine's latest report on its store, on whether it is gray, and on its file systems.
     store_reports: BTreeMap<MachineId, u64>,
     gray_reports: BTreeMap<MachineId, u64>,
+    outage_reports: BTreeMap<MachineId, u64>,
     links: Links,
     balancing: Balancing,
     /// The last machine that a rank has left for its file server's errors, and when.
@@ -177,6 +179,7 @@ impl Ledger {
             restarts: BTreeMap::new(),
             store_reports: BTreeMap::new(),
             gray_reports: BTreeMap::new(),
+            outage_reports: BTreeMap::new(),
             links: Links::default(),
             balancing: Balancing::default(),
             bad_mount: None,

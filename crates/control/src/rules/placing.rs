@@ -59,7 +59,9 @@ impl<'a> Loads<'a> {
         let candidate = |&id| Candidate {
             id,
             machine: &ledger.roster.machines[&id],
-            doubted: doubted.contains(&id) || ledger.blamed_mount() == Some(id),
+            doubted: doubted.contains(&id)
+                || ledger.blamed_mount() == Some(id)
+                || ledger.roster.outages.contains_key(&id),
             has_returned: lost.contains(ledger.roster.name(id)),
             has_full_store: ledger.roster.full_stores.contains(&id),
             ranks: counts.get(&id).copied().unwrap_or(0),

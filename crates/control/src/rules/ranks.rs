@@ -65,6 +65,8 @@ impl Ledger {
             &Proposal::Gray { machine, report, .. } => self.is_gray_news(machine, report),
             &Proposal::Pace { machine, report, .. } => self.is_pace_news(machine, report),
             &Proposal::Mounts { machine, report, .. } => self.is_mount_news(machine, report),
+            Proposal::Outage { machine, outage } => self.is_outage_news(*machine, outage.report),
+            &Proposal::OutageIsOwn { machine, report } => self.may_lose_for_outage(machine, report),
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
@@ -255,6 +257,8 @@ impl Ledger {
             Proposal::Gray { machine, report, gray } => self.note_gray(machine, report, gray),
             Proposal::Pace { machine, report, pace } => self.note_pace(machine, report, pace),
             Proposal::Mounts { machine, report, ref mounts } => self.note_mounts(machine, report, mounts),
+            Proposal::Outage { machine, ref outage } => self.note_outage(machine, outage),
+            Proposal::OutageIsOwn { machine, .. } => self.lose_for_outage(machine),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Store { machine, report, ref trouble } => {
                 self.note_store(machine, report, trouble.as_ref())

@@ -47,7 +47,11 @@ impl Ledger {
         if ranks.is_empty() { Err("no rank was named".into()) } else { Ok(()) }
     }
 
-    fn danger(&self, machines: &BTreeSet<MachineId>, ranks: &BTreeSet<IncarnationId>) -> Option<String> {
+    pub(super) fn danger(
+        &self,
+        machines: &BTreeSet<MachineId>,
+        ranks: &BTreeSet<IncarnationId>,
+    ) -> Option<String> {
         let gone = &self.failing() | machines;
         let is_kept = |id| !self.roster.is_lost(id) && !gone.contains(&id);
         let mut sets =

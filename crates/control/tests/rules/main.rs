@@ -6,6 +6,7 @@ mod copies;
 mod gray;
 mod losses;
 mod orders;
+mod outages;
 mod places;
 mod placing;
 mod ranks;

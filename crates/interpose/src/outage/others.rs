@@ -3,7 +3,7 @@
 //! A call that does the same however often it is made is tried again. Any other waits for the server before it is made.
 //! If it fails all the same, it may have taken effect or dropped earlier writes, and the job halts.
 
-use super::{is_outage, outage_of, waited_in_vain};
+use super::{is_outage, is_outage_general, outage_of, wait_out_general, waited_in_vain};
 use crate::files::descriptor_named;
 use crate::files::nfs;
 use crate::script;
@@ -271,7 +271,7 @@ impl FileCall {
 
     fn wait_out(&self, mut attempt: impl FnMut() -> Result<()>) {
         let board = self.role.board();
-        if let Err(errno) = regrow_undo::outage::wait_out(|_| !board.is_dismissed(), |_| attempt())
+        if let Err(errno) = wait_out_general(is_outage_general, |_| !board.is_dismissed(), |_| attempt())
             && !board.is_dismissed()
         {
             let verb = if self.remedy == Remedy::LookAgain { "look at" } else { "change" };

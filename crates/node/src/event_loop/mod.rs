@@ -127,6 +127,7 @@ impl EventLoop {
                 .chain(rank_process.check_computers())
                 .chain(rank_process.check_mark(self.state.me, &self.state.roster))
                 .chain(rank_process.check_input())
+                .chain(rank_process.check_warning())
                 .chain(rank_process.check_doubt(&self.state.roster))
                 .chain(rank_process.check_absentee(self.state.roster.absentee))
                 .for_each(|proposal| self.state.member.propose(proposal));

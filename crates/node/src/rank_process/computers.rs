@@ -37,6 +37,10 @@ impl Computers {
 }
 
 impl RankProcess {
+    pub fn set_outage_general(&self, is: bool) {
+        self.board.set_outage_general(is);
+    }
+
     /// An unwatched program waits until this has found its machine `me` marked.
     pub fn check_mark(&mut self, me: MachineId, roster: &Roster) -> Option<Proposal> {
         if !self.computers.has_warned || self.computers.is_marked {

@@ -64,6 +64,9 @@ pub struct Roster {
     pub full_stores: Arc<BTreeSet<MachineId>>,
     #[serde(default)]
     pub gray: Arc<BTreeMap<MachineId, Gray>>,
+    /// The live machines that have had no answer from some file system for a while.
+    #[serde(default)]
+    pub outages: Arc<BTreeMap<MachineId, Outage>>,
     pub archives: Archives,
     pub orders: Arc<Orders>,
     #[serde(default)]
@@ -279,6 +282,10 @@ pub enum Proposal {
     Pace { machine: MachineId, report: u64, pace: Pace },
     /// Likewise, a digest of the path of each shared file system that it has.
     Mounts { machine: MachineId, report: u64, mounts: BTreeSet<u32> },
+    /// What this machine gets no answer from. The greatest `report` counts, and one with no paths ends its outage.
+    Outage { machine: MachineId, outage: Outage },
+    /// Another machine has had answers from all the paths of that report, throughout the wait for machines.
+    OutageIsOwn { machine: MachineId, report: u64 },
     /// The restart of any rank would halt the job, so none may move by itself. That stays so if this rank has been
     /// replaced. `text` is as in a warning.
     ForbidMoves { rank: Rank, text: String },
@@ -301,6 +308,15 @@ pub enum Circumstance {
     Waiting,
     /// The signal was `SIGKILL`, and the kernel has killed for lack of memory since the rank was started.
     OutOfMemory,
+}
+
+/// One machine's report of the file systems that hang, or give only errors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outage {
+    pub report: u64,
+    pub paths: Vec<String>,
+    /// Whether a rank waits for a file system there, or the job's archives would.
+    pub is_in_the_way: bool,
 }
 
 /// Which process of a rank the kernel has long kept from running, and for what.

@@ -107,6 +107,12 @@ fn raise(what: &str) {
                  `--trust` with the monitor's name if the job can go on without it"
             ),
         );
+        if board().fenced_epoch() == 0 {
+            board().set_warning(&format!(
+                "has a script that runs `{name}` beside it, which changes files. From each such change until the next \
+                 checkpoint, the job will halt if this rank fails. If that only monitors, give `--trust` with its name"
+            ));
+        }
         board().set_fenced_epoch(epoch);
     }
 }
