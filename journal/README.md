@@ -178,6 +178,8 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Binding](binding.md) | daemons claim cores by locks that all jobs see, and bound threads follow their rank |
 | [Start and exit](start-and-exit.md) | the kernel frees a store's blocks after the job; a resume after a stop waits only for leases that were given |
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
+| [Nobody is awake](unattended.md) | spares from the rate of failures, borrowed nodes, resumes after halts, a witness for a hung mount, and a replay beside the job |
+| [Other launchers and networks](launchers.md) | one command line for launchers with and without a shell; hosts are asked for their addresses; a node file's order; Go launchers and tracers |
 | [Looking after a job](looking-after.md) | ranks describe only long waits, the console finds deadlocks, and it runs hooks and rehearsals |
 | [Bundles](bundles.md) | a failed rank's bundle is collected from the daemons as it dies, and replayed in read-only namespaces |
 | [Debuggers](debuggers.md) | the restore script runs as the kept program's loader, and a rank writes its own core file |

@@ -43,7 +43,7 @@ fn without_its_batch_host_the_job_goes_on_and_gives_its_nodes_back_at_the_end() 
 
 #[test]
 fn without_its_batch_host_a_job_that_loses_its_quorum_gives_its_nodes_back_too() {
-    let (slurm, mut job) = example(6, "sed -i 's/--spares 2/& --wait-for-machines 10s/' coast.sbatch;");
+    let (slurm, mut job) = example(6, "sed -i 's/--spares auto/& --wait-for-machines 10s/' coast.sbatch;");
     slurm.kill_and_report(&job, "n1");
     job.wait_for_warning("n1 has failed, and the batch script with it");
     ["n2", "n3", "n4", "n5"].into_iter().for_each(|node| slurm.kill_and_report(&job, node));

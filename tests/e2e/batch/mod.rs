@@ -167,3 +167,31 @@ fn the_script_removes_no_directory_of_the_users_that_has_the_jobs_name() {
     assert!(job.path("tide/results").exists(), "the user's file has been deleted");
     assert_eq!(code, Some(2));
 }
+
+/// Runs the script on a job that halts in each leg, but for the resume with the number `ends`, which gives `code`.
+fn after_halts(ends: u32, code: i32) -> (Option<i32>, String) {
+    let stubs = format!(
+        r#"regrow() {{
+               case $1$2 in
+               resume--check) ;;
+               statusjob) echo '"state":"halted"' ;;
+               resumejob) echo leg; return $((resumes == {ends} ? {code} : 70)) ;;
+               esac
+           }}
+           scontrol() {{ echo "$@"; }}
+           . "$0""#
+    );
+    let (scratch, mut bash) = (tempfile::tempdir().unwrap(), Command::new("bash"));
+    bash.args(["-c", &stubs])
+        .arg(repository().join("examples/coast/coast.sbatch"))
+        .current_dir(scratch.path());
+    let output = output_of(bash.env("SLURM_JOB_NAME", "job").env("SLURM_JOB_ID", "7"));
+    (output.status.code(), String::from_utf8(output.stdout).unwrap().replace('\n', " "))
+}
+
+#[test]
+fn the_script_resumes_after_a_halt_three_times_at_most_and_requeues_if_too_few_nodes_are_left() {
+    assert_eq!(after_halts(2, 0), (Some(0), "leg leg leg ".into()));
+    assert_eq!(after_halts(9, 0), (Some(70), "leg leg leg leg ".into()));
+    assert_eq!(after_halts(1, 2), (Some(2), "leg leg requeue 7 ".into()));
+}

@@ -60,7 +60,7 @@ fn without_its_batch_host_a_standby_launcher_does_that() {
 
 #[test]
 fn slurm_requeues_a_job_whose_batch_host_reboots() {
-    let hurry = "sed -i 's/--spares 2/& --wait-for-machines 20s/' coast.sbatch";
+    let hurry = "sed -i 's/--spares auto/& --wait-for-machines 20s/' coast.sbatch";
     let (slurm, mut job) = example(7, &format!("{hurry}; {OFTEN}"));
     // This spare outlives the allocation, and the requeued script has to wait for it to give up.
     slurm.shell(&job, "sbatch --wrap 'regrow join job'");
@@ -180,7 +180,7 @@ fn known_issue_an_allocation_outlives_the_shutdown_of_its_batch_host() {
 #[test]
 #[should_panic(expected = "the job has halted")]
 fn known_issue_a_job_survives_when_an_allocation_that_has_lent_it_k_nodes_is_cancelled() {
-    let (slurm, mut job) = example(9, "sed -i 's/--spares 2/& --wait-for-machines 5s/' coast.sbatch;");
+    let (slurm, mut job) = example(9, "sed -i 's/--spares auto/& --wait-for-machines 5s/' coast.sbatch;");
     slurm.shell(&job, "sbatch --no-kill --nodes=3 --wrap 'regrow join job'");
     job.wait_until("the spares", |status| ["n7", "n8", "n9"].iter().all(|name| status.is_up(name)));
     // The five that are left all vote.
