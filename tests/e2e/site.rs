@@ -65,12 +65,15 @@ fn a_launcher_that_fails_is_named() {
 }
 
 #[test]
-fn a_launcher_that_cannot_be_watched_finds_the_files_beside_its_own_executable() {
+fn a_launcher_that_cannot_be_watched_finds_the_files_beside_it_and_repeats_nothing_for_that() {
     let scratch = TempDir::new().unwrap();
     let (source, path) =
         (repository().join("tests/programs/relative_launcher.c"), scratch.path().join("launcher"));
     succeed(Command::new("cc").arg(source).arg("-o").arg(&path));
     fs::write(scratch.path().join("conf"), "").unwrap();
+    let said = Job::run("-n 1 --env GREET=1", &behind(path.clone(), "")).finish_with(9).stderr;
+    assert_eq!(said.matches("greetings").count(), 1, "{said}");
+
     let mut job = Job::run("-n 1 --trust launcher", &behind(path, ""));
     job.wait_for_checkpoints(1).kill_rank(0).wait_for_recovery();
     job.stop().assert_passed();

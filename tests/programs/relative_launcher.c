@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -14,6 +15,7 @@ static long own_call(long number, long first, long second, long third) {
 int main(int argc, char **argv) {
     static char room[1 << 16], path[4096];
     stack_t stack = {.ss_sp = room, .ss_size = sizeof room};
+    if (getenv("GREET")) dprintf(2, "greetings\n");
     own_call(SYS_fcntl, 0, F_GETFD, 0);
     own_call(SYS_sigaltstack, (long)&stack, 0, 0);
     own_call(SYS_readlink, (long)"/proc/self/exe", (long)path, 4000);

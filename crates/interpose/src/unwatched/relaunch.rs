@@ -21,7 +21,11 @@ pub fn note(call: Syscall, op: &Op) {
         Op::Open { .. } => !call.changes_by_path(),
         Op::Read(Transfer { fd, .. }) | Op::Close(fd) | Op::List(fd) => is_own(*fd),
         Op::Look { .. } | Op::WorkingDirectory | Op::Map { .. } | Op::Memory | Op::Loader => true,
-        Op::Identity | Op::Signal | Op::Clock | Op::Machine | Op::Sleep => true,
+        Op::Signal | Op::Clock | Op::Machine => true,
+        Op::Identity if call.number == libc::SYS_prlimit64 => call.args[2] == 0,
+        Op::Identity => {
+            [libc::SYS_getpid, libc::SYS_gettid, libc::SYS_sched_getaffinity].contains(&call.number)
+        }
         _ => false,
     };
     if !is_harmless {
