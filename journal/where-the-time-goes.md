@@ -144,7 +144,7 @@ A stall is the longest time for ten steps. Ranks that are lost together replay o
 - The all-to-all that [once made the network sick](scale.md#a-sick-network) now finished on 256 machines with 2,048 ranks: 0.8 s for blocks of 64 B, and 7.1 s for 1 KiB. No machine was lost.
 
 **500 machines did not start,** in two tries of 70 s, and more could not be had. The network made its links on demand, and its own monitor named four machines that most others could not reach, a first voter among them.
-A job with no shared directory waits for every founder. That is the likely cause, but the records did not say who was missing.
+A job with no shared directory waits for every founder. That is the likely cause, but the records did not say who was missing. The console said nothing at all, which is mended.
 
 ## Twenty ranks on one computer
 

@@ -155,6 +155,15 @@ fn machines_of_68_ranks_start_and_take_over_under_a_hard_limit_of_1024_files() {
 }
 
 #[test]
+fn a_console_says_that_it_waits_while_only_some_machines_are_up() {
+    let mut cluster = Cluster::init("-n 3 --machines 3 -k 2", &Program::new("orphans.c", "0"));
+    cluster.boot("m0").wait_for_log("m0", "is up", 1).attach();
+    cluster.wait("the console to say why", |job| job.stderr().contains("machines to start").then_some(()));
+    cluster.boot("m1").boot("m2").wait_for_repair();
+    cluster.end_orphans();
+}
+
+#[test]
 fn a_crashed_rank_recovers_while_a_machine_that_it_does_not_need_is_paused() {
     let mut cluster = Cluster::run_orphans("-n 2 --machines 2 --spares 4 --failure-timeout 2m");
     cluster.wait_for_leader();

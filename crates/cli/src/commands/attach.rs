@@ -3,6 +3,7 @@
 use crate::console::Console;
 use crate::contact::mismatch;
 use crate::words::Result;
+use regrow_control::JobState;
 use regrow_job::JobDir;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -23,9 +24,13 @@ pub fn attach(job: &Path, tag_output: bool) -> Result<i32> {
             Some(_) => return Ok(1),
             None => {}
         }
-        if !told_of_wait && !console.has_started() && console.now() > Duration::from_secs(3) {
+        // Once some daemon is up, the others usually follow at once.
+        let patience = Duration::from_secs(if console.has_started() { 10 } else { 3 });
+        if !told_of_wait && console.view().state == JobState::Starting && console.now() > patience {
             told_of_wait = true;
-            console.printer.say("waiting for the job's machines to start");
+            console
+                .printer
+                .say("waiting for the job's machines to start. `regrow status` shows which are up");
         }
     };
     let code = console.conclude(ending, None);
