@@ -35,7 +35,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Traffic that does not repeat](irregular-traffic.md) | sends share a write wherever that has saved more time than it has cost |
 | [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |
 | [The short path, and its tail](short-path.md) | a straight way for short messages, summaries of carried receipts, and ranks that go back to their cores |
-| [Memory for a growing log](log-growth.md) | ranks take huge pages for their logs and staging themselves, all in the same step |
+| [Memory for a growing log](log-growth.md) | ranks take huge pages for their logs and staging themselves, all on the same beat |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |

@@ -93,6 +93,8 @@ The computer was overloaded, so the elapsed times meant nothing. The ranks' own 
 | whole shares | 3.0, 3.3 | 3.8, 4.0 |
 | **segments within a machine** | 1.6, 2.2 | 2.9, 2.8 |
 
+Wide rings and loans have since made such short segments a cost, so they [are now 512 KiB](long-messages.md#what-was-changed).
+
 Segments between machines too were built first, and did about as well on loopback. But they allow only 64 KiB on its way to each member,
 which by calculation would leave a real link idle for half the time or more.
 

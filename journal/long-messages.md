@@ -83,7 +83,7 @@ Each is the lower quartile of the repeats, which leaves out both the noise and t
 | | loans | 16, 18 | 35, 39 | 102, 133 | 416, 586 | 3321, 3142 |
 
 The guess that one copy less must always win was wrong. Up to 64 KiB a ring stays in the cache, and from small pages a ping-pong was 30% slower with loans.
-So a message is lent from 128 KiB, or from 1 MiB if the log has small pages.
+So a message was lent from 128 KiB, or from 1 MiB if the log has small pages. [The first is now 32 KiB](#fewer-passes).
 
 Between machines, timed likewise, 1 MiB took 1.66 of Open MPI's time in a ping-pong, and 1.32 in a halo. The sender's log and its write share one core.
 Writes of 56 or 240 KiB in place of 112, and parts of 32 KiB, moved that by no more than the noise, in one run each.
@@ -146,6 +146,76 @@ These changes were switched within runs of `halo.c` with protection off, and non
 | never lend | 533, 571, 556 | 4,560, 4,859, 6,036 | |
 
 Reductions were left as they are. By calculation, clearing and copying their scratch memory is under a twentieth of their time.
+
+## Fewer passes
+
+### The roofline
+
+All of this section is from the quiet Zen 3, which has no AVX-512. These are microseconds for a MiB with 20 processes at once, from a small program, in one run.
+
+| A pass | us |
+|---|--:|
+| a new huge page: shared, by `MADV_COLLAPSE`; private | 400 to 520; 440 to 520 |
+| new small pages | 1,010 to 1,180 |
+| a copy into memory that is not cached, and a read of it: `memcpy`; a loop of AVX2; streaming stores | 330 to 500; 360; 220 |
+| a copy out of such memory: `pread`; from a mapping | 440; 460 |
+
+So **20 ranks use all of the memory's bandwidth, and each pass that misses the cache costs 220 to 460 us.** Private huge pages are no cheaper here than shared ones, against the table at the top.
+Open MPI's whole halo of 64 KiB to 1 MiB costs 820 to 1,440 us for each MiB that a rank sends. The log's one copy adds 330 to that, and its new pages 400 more while it grows.
+In a profile of that halo with protection off, the cipher had 10% of the time and the two sums 9%, which is about 200 us each.
+With a sum that costs nothing, **the limit is thus 1.4 to 1.65 of Open MPI's time once the log has its pages, and 1.65 to 2.1 until then** (*calculated*). The target of 1.3 is below it.
+The benchmark also flatters its peer within a machine: its buffers never change, so Open MPI's one copy reads lines that the receiver has already.
+
+### What was changed
+
+| Passes over a byte, apart from the kernel's TCP and the cipher | Before | Now |
+|---|---|---|
+| Sender | a copy, and a sum | one pass for both (`crc/src/wide.rs`) |
+| Receiver that keeps up, from a ring | two copies, and a sum | one pass |
+| The same from a socket that it reads itself | a sum, and a copy | one pass |
+| The same from a loan | two copies, and a sum | one copy, and a sum |
+
+The first and last pieces of a message go the old way. The pieces between were meant to go straight into the receive before too. But only those did that had piled up behind another, so none did if the receiver kept up.
+`crc_fast` multiplies 128 bits at a time unless there is AVX-512, and now 256 are. The loop also avoids `memcpy`, which on a Zen 4 took 5 to 20 times as long where the target lay 4 bytes after the source in its page.
+
+These are microseconds, in two runs of `bench/messages --sizes ...` with growing logs. The variants are switches in [one patch](patches/log-past-the-cache.patch). Each row adds to the one that it names.
+Open MPI was timed anew for the old code, and differed from itself by up to a quarter, so **a difference under a tenth is not established.**
+
+| | | 9,000 B | 23,000 B | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| halo, `1x4` | Open MPI | 22, 25 | 31, 33 | 59, 59 | 175, 211 | 781, 883 | 3669, 4396 |
+|  | before | 46, 41 | 94, 82 | 230, 308 | 651, 599 | 4295, 4232 | 9709, 9656 |
+|  | a: one pass | 42, 41 | 82, 82 | 182, 209 | 450, 678 | 3367, 4257 | 7631, 8528 |
+|  | b: a, and loans from 24 KiB | 30, 41 | 67, 94 | 136, 174 | 488, 490 | 3789, 3842 | 7154, 9276 |
+|  | b, and streaming what is lent | 28, 34 | 65, 66 | 148, 176 | 424, 543 | 3430, 3639 | 7374, 8308 |
+|  | a, and shipping from the cache | 32, 39 | 67, 78 | 175, 192 | 471, 669 | 3227, 5034 | 7741, 10682 |
+| halo, `5x4` | Open MPI | 76, 84 | 101, 109 | 350, 360 | 942, 961 | 3603, 4330 | 17698, 20026 |
+|  | before | 139, 130 | 246, 235 | 672, 623 | 2377, 2448 | 12096, 14124 | 34285, 47265 |
+|  | a: one pass | 139, 150 | 251, 295 | 581, 595 | 2497, 2728 | 13727, 14116 | 41413, 43457 |
+|  | b: a, and loans from 24 KiB | 127, 135 | 244, 270 | 626, 537 | 2281, 2603 | 12791, 14722 | 38050, 42456 |
+|  | b, and streaming what is lent | 121, 134 | 237, 253 | 616, 573 | 2488, 2267 | 13872, 12644 | 39112, 36448 |
+|  | a, and shipping from the cache | 137, 129 | 275, 289 | 665, 656 | 2460, 2296 | 13691, 13207 | 41590, 40453 |
+| allreduce, `1x4` | Open MPI | 21, 14 | 38, 28 | 65, 44 | 199, 112 | 769, 388 | 2917, 2626 |
+|  | before | 25, 30 | 48, 53 | 93, 103 | 489, 395 | 1251, 1891 | 7653, 10012 |
+|  | a: one pass | 20, 24 | 48, 41 | 71, 76 | 260, 285 | 1039, 1266 | 7002, 7851 |
+|  | b: a, and loans from 24 KiB | 24, 23 | 36, 44 | 82, 84 | 239, 254 | 931, 940 | 6477, 6407 |
+|  | c: b, with both kinds of streaming | 25, 24 | 44, 51 | 85, 103 | 239, 239 | 862, 897 | 6097, 5803 |
+|  | c, with no segments | 22, 28 | 43, 42 | 77, 92 | 233, 260 | 708, 746 | 5572, 5593 |
+| allreduce, `5x4` | Open MPI | 165, 162 | 193, 191 | 300, 263 | 860, 746 | 3026, 2577 | 11811, 10412 |
+|  | before | 121, 129 | 208, 207 | 392, 407 | 1084, 1152 | 5854, 5977 | 15942, 18634 |
+|  | a: one pass | 117, 123 | 183, 178 | 385, 405 | 1092, 1126 | 5538, 5412 | 17363, 16659 |
+|  | b: a, and loans from 24 KiB | 121, 129 | 191, 187 | 403, 411 | 895, 888 | 6053, 5155 | 18426, 15306 |
+|  | c: b, with both kinds of streaming | 122, 118 | 191, 195 | 409, 424 | 826, 947 | 5084, 5232 | 14410, 16139 |
+|  | c, with no segments | 122, 134 | 191, 185 | 400, 413 | 843, 910 | 4630, 4845 | 12993, 14785 |
+
+One pass and earlier loans were kept, with segments of 512 KiB, which at these shapes is the same as none. Between machines no gain is established for a halo.
+
+| Rejected | Why |
+|---|---|
+| Streaming stores for what is lent | a tenth at some sizes and nothing at others, for a wider interface between the engine and its port |
+| Putting a message together in the cache, shipping it from there, and streaming it into the log | by the roofline it saves 110 to 140 us for a MiB. None of that showed |
+| Writes of 60 KiB in place of 112 | no gain for a halo, and a slower ping-pong |
+| Logging once what a collective sends to several | not built. It would save a third of what an allreduce of four logs, but a page would have to be kept for streams that the daemon has yet to hear of |
 
 ## Results
 
