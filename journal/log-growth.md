@@ -53,3 +53,23 @@ and a halo of long messages takes 4 to 8 times as long as under Open MPI until t
 |---|---|
 | `pwrite` for small pages | it would save a quarter of a cost that is paid once |
 | Asking for checkpoints early, to keep a log small | a log grows by hundreds of MiB before one is durable. By calculation it would gain under a second in a job |
+
+## Growing on the beat
+
+Ranks that send alike end their batches in the same step, but a real model's do not send alike. In ROMS those at the edges of the grid send three quarters as much as the others.
+So each stopped at another moment, and all waited each time. A profile showed clearing as 5% of the samples, in lumps, while the steps took 1.7 to 1.85 of MPICH's time, against 0.93 with protection off.
+
+Now every rank looks at its log at each multiple of 200 ms on the calendar's clock, in a wait or as it begins a page. It takes what it lacks for two more such periods at its latest pace.
+A rank that runs out anyway takes a batch as before. The judgement of whether huge pages are worth their price now carries over from one batch to the next, since these batches are small.
+
+These are the steps of `bench/roms --steps 144` over MPICH's, by turns, with a switch for the beat.
+
+| | Without | With |
+|---|---|---|
+| `5x2` on a busy Zen 4, whose host must supply each new page, at about 2 ms for a MiB | 1.53, 1.64 | 1.13, 1.19 |
+| `5x4` on the quiet Zen 3, whose memory had been touched | 1.19, 1.18 | 1.19, 1.27 |
+
+So it pays where new memory is dear. **Where that is cheap, no gain is established,** and one run of two was worse.
+
+A guess that failed: `MADV_COLLAPSE` interrupts all cores to free the page table of the small page that it starts from, so making that page with `fallocate` should be cheaper.
+With 20 processes at once, both took 460 to 520 us for a MiB, and so did private huge pages. Clearing is bound by the bandwidth of memory.

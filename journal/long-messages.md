@@ -209,6 +209,7 @@ Open MPI was timed anew for the old code, and differed from itself by up to a qu
 |  | c, with no segments | 122, 134 | 191, 185 | 400, 413 | 843, 910 | 4630, 4845 | 12993, 14785 |
 
 One pass and earlier loans were kept, with segments of 512 KiB, which at these shapes is the same as none. Between machines no gain is established for a halo.
+The halo of 1 MiB is out of line with its neighbours. By calculation the logs pass half of their first budget at that size, so it probably includes a checkpoint.
 
 | Rejected | Why |
 |---|---|
