@@ -71,5 +71,8 @@ These are the steps of `bench/roms --steps 144` over MPICH's, by turns, with a s
 
 So it pays where new memory is dear. **Where that is cheap, no gain is established,** and one run of two was worse.
 
+The first version let a beat take up to 62 MiB, even of pages that had just proved too dear. On the Zen 4 a halo of 47,000 B then took 4.8 and 5.9 times Open MPI's time, where the old code took 2.2 and 1.7.
+So a beat's batches double like the others, and there are none while huge pages are given up. The table is of the first version.
+
 A guess that failed: `MADV_COLLAPSE` interrupts all cores to free the page table of the small page that it starts from, so making that page with `fallocate` should be cheaper.
 With 20 processes at once, both took 460 to 520 us for a MiB, and so did private huge pages. Clearing is bound by the bandwidth of memory.

@@ -42,6 +42,8 @@ pub struct LogGrowth {
     beat: Duration,
     used_at_beat: usize,
     allowance: Allowance,
+    /// Whether huge pages have been given up until `done`.
+    is_pausing: bool,
 }
 
 impl Default for LogGrowth {
@@ -56,6 +58,7 @@ impl Default for LogGrowth {
             beat: Duration::ZERO,
             used_at_beat: 0,
             allowance: Allowance::default(),
+            is_pausing: false,
         }
     }
 }
@@ -119,7 +122,13 @@ impl LogGrowth {
         let growth = self.used - std::mem::replace(&mut self.used_at_beat, self.used);
         let ahead = (2 * growth).min(self.used).min(LARGEST_BATCH - HUGE_PAGE);
         let end = (self.used + ahead).next_multiple_of(HUGE_PAGE).min(budget / HUGE_PAGE * HUGE_PAGE);
-        (growth > 0 && end > self.done).then(|| std::mem::replace(&mut self.done, end)..end)
+        if growth == 0 || end <= self.done || self.is_pausing {
+            return None;
+        }
+        // The price of a batch is known only afterwards, so none is more than twice as large as one that was worth it.
+        let end = end.min(self.done + 2 * self.last_batch);
+        self.last_batch = self.last_batch.max(end - self.done);
+        Some(std::mem::replace(&mut self.done, end)..end)
     }
 
     /// The log may use the memory before `budget`.
@@ -128,7 +137,7 @@ impl LogGrowth {
         if offset < self.done || !offset.is_multiple_of(HUGE_PAGE) || offset + HUGE_PAGE > budget {
             return None;
         }
-        self.last_batch = LARGEST_BATCH.min(2 * self.last_batch);
+        (self.last_batch, self.is_pausing) = (LARGEST_BATCH.min(2 * self.last_batch), false);
         self.done = (offset + self.last_batch).min(budget / HUGE_PAGE * HUGE_PAGE);
         Some(offset..self.done)
     }
@@ -150,7 +159,7 @@ impl LogGrowth {
         }
         if self.allowance.is_used_up() {
             self.done = (self.done + self.done / 2).next_multiple_of(HUGE_PAGE);
-            (self.last_batch, self.allowance) = (HUGE_PAGE, Allowance::default());
+            (self.last_batch, self.allowance, self.is_pausing) = (HUGE_PAGE, Allowance::default(), true);
         }
     }
 }
@@ -202,6 +211,13 @@ mod tests {
     fn a_beat_takes_nothing_beyond_the_budget() {
         let mut growth = LogGrowth { used: 7 * MIB, ..LogGrowth::default() };
         assert_eq!(growth.batch_on_beat(11 * MIB), Some(8 * MIB..10 * MIB));
+    }
+
+    #[test]
+    fn a_beat_risks_little_on_huge_pages_that_are_untried_and_nothing_on_those_that_were_too_dear() {
+        let fast = || LogGrowth { used: 100 * MIB, done: 102 * MIB, ..LogGrowth::default() };
+        assert_eq!(fast().batch_on_beat(usize::MAX), Some(102 * MIB..106 * MIB));
+        assert_eq!(LogGrowth { is_pausing: true, ..fast() }.batch_on_beat(usize::MAX), None);
     }
 
     #[test]
