@@ -5,7 +5,8 @@
 //! that `--trust` names are left out of either in silence, unless they share a place in a file with the rank, which would go
 //! back to its own last write, and write over theirs.
 
-use crate::script::{beside, output_shared_with_rank};
+use crate::family::beside;
+use crate::script::output_shared_with_rank;
 use crate::{Outside, Session};
 use regrow_code::unwatched::is_trusted;
 use regrow_shm::Board;

@@ -4,6 +4,8 @@
 //! receipts is checked against the first incarnation's. The rank's children are never run again, so they
 //! run whatever is installed, apart from Regrow's own library.
 
+use crate::files::programs::{entries, is_alias, is_library, library, mapped_code, words};
+use crate::files::programs::{library_in, mapped_files};
 use crate::files::turns::{self, Step};
 use crate::loan::reserve_number;
 use crate::session::Question;
@@ -17,7 +19,6 @@ use regrow_sys::procfs::{self, path_of};
 use regrow_sys::{Returned, Syscall, buffer, failure, role};
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
-use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::OnceLock;
 
@@ -30,11 +31,12 @@ static SCRIPT: OnceLock<Vec<u8>> = OnceLock::new();
 /// What the process had loaded when it became the rank. The error is a file that is not kept.
 static BUILD: OnceLock<Result<Vec<Name>, String>> = OnceLock::new();
 
-/// The process must have one thread.
-pub fn divert_loader() {
+/// # Safety
+/// The process must have one thread, and `entry` must be made to stand in for `syscall`.
+pub unsafe fn divert_loader(entry: unsafe extern "C" fn()) {
     let Some(name) = Name::in_path(&procfs::link(real_pid() as u32, "exe")) else { return };
-    // SAFETY: there is one thread, and `entry` is made to stand in for `syscall`.
-    if unsafe { loader::set_hook(crate::patch::entry) } {
+    // SAFETY: the caller's promise.
+    if unsafe { loader::set_hook(entry) } {
         // SAFETY: there is one thread.
         unsafe { loader::take_original_name() };
         PROGRAM.get_or_init(|| name);
@@ -93,7 +95,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
 pub fn before_kernel(call: Syscall) -> Option<Returned> {
     let is_at_cwd = call.int(0) == AT_FDCWD;
     match call.number {
-        SYS_execve if role::is_in_script() && !script::cannot_be_watched(call) => {
+        SYS_execve if role::is_in_script() && !crate::files::programs::cannot_be_watched(call) => {
             run_kept(call).or_else(|| {
                 Some(
                     with_lists(call, call.path(0).into(), words(call, 1), environment(call, false)).execute(),
@@ -160,15 +162,6 @@ fn with_path(call: Syscall, argument: usize, path: &[u8]) -> Returned {
     call.with(argument, path.as_ptr() as usize).execute()
 }
 
-/// The arguments or the environment of an `execve`.
-pub(crate) fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
-    let addresses = (0..).take_while(|_| call.args[argument] != 0).map_while(|index| {
-        let slot = call.with(0, call.args[argument] + index * size_of::<usize>());
-        slot.input::<usize>(0).filter(|&address| address != 0)
-    });
-    addresses.map(|address| call.with(0, address).path(0).to_vec()).collect()
-}
-
 /// An `execve` with another path and other lists, which last until this thread's next.
 fn with_lists(call: Syscall, path: Vec<u8>, arguments: Vec<Vec<u8>>, environment: Vec<Vec<u8>>) -> Syscall {
     // It has no destructor, since to register one would use the program's heap.
@@ -220,37 +213,6 @@ fn unless_repeating<T>(answer: Result<Option<T>, String>) -> Option<T> {
     answer.unwrap_or_else(|reason| script::is_repeating().then(|| script::halt(&reason)))
 }
 
-fn entries(preload: &[u8]) -> impl Iterator<Item = &[u8]> {
-    preload.split(|byte| b": ".contains(byte)).filter(|entry| !entry.is_empty())
-}
-
-fn is_library(path: &[u8]) -> bool {
-    path.rsplit(|&byte| byte == b'/').next().is_some_and(|name| name.starts_with(b"libmpi.so.12"))
-}
-
-/// Regrow's library, if this value of `LD_PRELOAD` has it.
-pub fn library_in(preload: &[u8]) -> Option<&[u8]> {
-    entries(preload).find(|path| is_library(path))
-}
-
-/// The path from which this library was mapped, unless the loader would split that.
-pub fn library() -> Option<Vec<u8>> {
-    let own = library as *const () as usize;
-    let (_, path) = mapped_code().into_iter().find(|(addresses, _)| addresses.contains(&own))?;
-    regrow_code::Preload::can_name(&path).then_some(path)
-}
-
-/// Whether this is that library, or one of its aliases.
-pub fn is_regrows(path: &[u8]) -> bool {
-    is_library(path) || is_alias(path)
-}
-
-fn is_alias(path: &[u8]) -> bool {
-    regrow_code::ALIASES.iter().any(|alias| {
-        path.ends_with(alias.as_bytes()) || alias.as_bytes().strip_prefix(b"regrow/") == Some(path)
-    })
-}
-
 /// The same for its aliases.
 fn aliases() -> Vec<Vec<u8>> {
     let paths = mapped_files().into_iter().map(|(.., path)| path);
@@ -275,7 +237,7 @@ fn environment(call: Syscall, is_swapped: bool) -> Vec<Vec<u8>> {
         let mut list = Vec::from_iter(entries(value).filter(|path| !is_alias(path)));
         match list.iter().position(|path| is_library(path)) {
             Some(at) => list[at] = &own,
-            None if crate::unwatched::cannot_be_watched(call) => continue,
+            None if crate::files::programs::cannot_be_watched(call) => continue,
             None => list.insert(0, &own),
         }
         *variable = [b"LD_PRELOAD=", &list.join(&b':')[..]].concat();
@@ -329,20 +291,6 @@ fn look_for_deleted(call: Syscall, path: usize) -> Option<Returned> {
 pub fn kept_program() -> Option<Vec<u8>> {
     let program = PROGRAM.get()?;
     mapped_code().into_iter().map(|(_, path)| path).find(|path| Name::in_path(path).as_ref() == Some(program))
-}
-
-fn mapped_code() -> Vec<(Range<usize>, Vec<u8>)> {
-    mapped_files().into_iter().filter(|area| area.1).map(|(addresses, _, path)| (addresses, path)).collect()
-}
-
-/// Each area of memory at which a file is mapped, and whether as code.
-pub fn mapped_files() -> Vec<(Range<usize>, bool, Vec<u8>)> {
-    crate::areas::select(real_pid(), |it| {
-        let (addresses, is_code) =
-            (it.start as usize..it.end as usize, i32::from(it.protection) & PROT_EXEC != 0);
-        (it.name.starts_with(b"/") && !it.name.starts_with(b"/memfd:"))
-            .then(|| (addresses, is_code, it.name.to_vec()))
-    })
 }
 
 fn build() -> &'static Result<Vec<Name>, String> {

@@ -4,16 +4,16 @@
 
 use crate::fence::{self, Fence};
 use crate::files::claims::Log;
-use crate::network::is_server;
 use crate::outage::insist;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::{Session, files, time};
 use libc::*;
 use regrow_sys::process::thread;
+use regrow_sys::sockets::{address, destination, is_for_datagrams, is_server};
 use regrow_sys::{Returned, Role, Syscall, borrow, buffer, role};
 use rustix::fs::OFlags;
-use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
+use rustix::net::Shutdown;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// Until the program has connected a datagram socket to a server, no `write` is looked at.
@@ -58,13 +58,6 @@ pub fn route(call: Syscall) -> Option<Returned> {
     None
 }
 
-fn is_for_datagrams(call: Syscall) -> bool {
-    let families = [AddressFamily::UNIX, AddressFamily::INET, AddressFamily::INET6];
-    call.int(0) >= 0
-        && sockopt::socket_type(borrow(call.int(0))) == Ok(SocketType::DGRAM)
-        && sockopt::socket_domain(borrow(call.int(0))).is_ok_and(|family| families.contains(&family))
-}
-
 /// Others learn of a port that the kernel chooses as they do of one that was never bound: from the datagrams that it sends.
 fn leaves_port_open(address: &[u8]) -> bool {
     matches!(*address, [family, 0, 0, 0, ..] if [AF_INET, AF_INET6].contains(&family.into()))
@@ -74,25 +67,6 @@ fn is_shut(call: Syscall) -> bool {
     let mut watched = pollfd { fd: call.int(0), events: POLLRDHUP, revents: 0 };
     Syscall { number: SYS_poll, args: [&raw mut watched as usize, 1, 0, 0, 0, 0] }.execute_for_regrow();
     watched.revents & POLLRDHUP != 0
-}
-
-pub fn address<'call>(start: usize, len: usize) -> &'call [u8] {
-    // SAFETY: the kernel would read this address.
-    unsafe { buffer(start, (len as socklen_t as usize).min(size_of::<sockaddr_storage>())) }
-}
-
-/// The address that a call which sends names, or else that to which its socket is connected.
-pub fn destination(call: Syscall) -> Option<Vec<u8>> {
-    is_for_datagrams(call).then_some(())?;
-    let named = match call.number {
-        SYS_write | SYS_writev | SYS_pwritev2 => &[][..],
-        SYS_sendto => address(call.args[4], call.args[5]),
-        _ => call.input::<msghdr>(1).map(|it| address(it.msg_name as usize, it.msg_namelen as usize))?,
-    };
-    let (mut peer, mut len) = ([0u8; size_of::<sockaddr_storage>()], size_of::<sockaddr_storage>());
-    let args = [call.args[0], peer.as_mut_ptr() as usize, &raw mut len as usize, 0, 0, 0];
-    Syscall { number: SYS_getpeername, args }.execute_for_regrow();
-    Some(if named.is_empty() { peer.get(..len)? } else { named }.to_vec())
 }
 
 /// The length and the digest of the call's datagram, if that is for a server.

@@ -230,7 +230,7 @@ impl Session<'_> {
 
 /// In a script, a child or a signal handler: waits for a lease, if the call may change a file.
 pub fn await_for(board: &Board<BorrowedFd>, call: Syscall) {
-    if clock() + 2 * LEASE_SLACK >= board.lease() && crate::script::may_change(call) {
+    if clock() + 2 * LEASE_SLACK >= board.lease() && crate::files::may_change(call) {
         await_on(board);
     }
 }
@@ -257,7 +257,7 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     // These change nothing by themselves, and others have more to do with them.
     let is_indirect = matches!(call.number, SYS_execve | SYS_execveat | SYS_mmap | SYS_flock | SYS_fcntl);
     let mut is_slow = false;
-    while !is_indirect && crate::script::may_change(call) {
+    while !is_indirect && crate::files::may_change(call) {
         await_for(board, call);
         crate::files::note_helpers_change(board, call);
         let make = || Linux::default().change_before(board.lease(), form, &mut 0, &mut is_slow);

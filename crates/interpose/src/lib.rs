@@ -33,24 +33,30 @@ mod background;
 mod canary;
 mod children;
 mod code;
+mod collectors;
 mod core_file;
 mod datagrams;
 pub mod doubt;
+mod family;
 pub mod fence;
 mod files;
 mod fork;
 mod gate;
 mod identity;
+mod ids;
 mod last_words;
 mod lease;
 mod library_ids;
+mod loaded;
 mod loan;
 mod moving;
 mod network;
 mod order;
 mod outage;
 mod patch;
+mod python;
 mod random_device;
+mod reentry;
 mod route;
 mod safeguards;
 mod script;
@@ -65,15 +71,16 @@ mod unwatched;
 pub use areas::main_stack;
 pub use children::{is_starting_child, print_before_abort};
 pub use code::become_kept_program;
+pub use collectors::SideStack;
 pub use files::handlers::has_news as has_handler_news;
 pub use files::turns::{Step, Wait, enable_entries, share_entries};
 pub use fork::set_fork_handler;
-pub use gate::collectors::SideStack;
 pub use order::entries;
 pub use order::notes as thread_notes;
 pub use order::timers::is_for_this_thread as has_own_timers;
 pub use outage::{LONGEST_OUTAGE, is_outage, is_outage_general};
 pub use patch::{divert_instructions, wrap_imports};
+pub use python::is_interpreter;
 pub use regrow_sys::limits::lift_limits;
 pub use regrow_sys::{halt_by, process::has_had_threads, process::thread, role::is_rank};
 pub use route::make;
@@ -86,7 +93,6 @@ pub use threads::{Entrance, Patience, Sleep, note_recorded_thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
 
-use regrow_sys::paths::file_name;
 use regrow_sys::{Kernel, role};
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
@@ -94,16 +100,22 @@ use std::time::Duration;
 
 static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
 
+fn allow_reentry() {
+    reentry::REENTRY.get_or_init(|| reentry::Reentry { make, watch_copy: gate::note_process });
+}
+
 /// Until [`Session::intercept`], they are watched as a script's are. The process must have one thread.
 pub fn divert_system_calls() {
     // A sanitizer starts at the first use of a thread's variable. It must not do so later, within a session, where its own
     // calls would be trapped into code that uses such variables again.
     thread_local!(static FIRST_USE: std::cell::Cell<u8> = const { std::cell::Cell::new(0) });
     FIRST_USE.with(|it| std::hint::black_box(it).set(1));
+    allow_reentry();
     DIVERTED.get_or_init(patch::install);
     // Later the process may have been restored, or have lost sight of `/proc`.
     let _ = (is_interpreter(), files::this_host());
-    code::divert_loader();
+    // SAFETY: there is one thread, and that is what `entry` is for.
+    unsafe { code::divert_loader(patch::entry) };
     files::stdin::watch();
     script::watch();
     loan::note_loan();
@@ -111,19 +123,6 @@ pub fn divert_system_calls() {
     identity::watch();
     unwatched::serve_if_summoned();
     files::trail::follow_libraries();
-}
-
-/// These load MPI only when the script asks for it.
-const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
-
-/// It is asked as the process starts, since a restored one may run the `regrow` command as far as the kernel knows.
-pub fn is_interpreter() -> bool {
-    static IS_INTERPRETER: OnceLock<bool> = OnceLock::new();
-    *IS_INTERPRETER.get_or_init(|| {
-        let path = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).unwrap_or_default();
-        let name = file_name(path.as_bytes());
-        INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
-    })
 }
 
 /// All that a rank remembers about the world outside. It is plain memory, so checkpoints contain it.
@@ -260,6 +259,7 @@ impl Session<'_> {
         let _lifted = lift_limits();
         self.join_leg();
         self.check_build();
+        gate::small_stacks::make_own();
         self.learn_identity();
         self.set_clocks();
         script::joining::hold_other_threads();
@@ -272,6 +272,7 @@ impl Session<'_> {
 
     /// The same for files alone, and for a caller that hands in each call by [`make`].
     pub fn intercept_files(&mut self, entrance: Entrance) {
+        allow_reentry();
         self.join_leg();
         self.adopt_inherited_files();
         threads::open(entrance);

@@ -19,7 +19,7 @@ pub fn note_first() {
     let examine = |(.., path): (_, _, Vec<u8>)| {
         rustix::fs::stat(&path[..]).ok().map(|status| (path, [status.st_dev, status.st_ino]))
     };
-    let mut files = crate::code::mapped_files();
+    let mut files = crate::files::programs::mapped_files();
     files.dedup_by(|one, other| one.2 == other.2);
     FIRST.get_or_init(|| files.into_iter().filter_map(examine).collect());
 }

@@ -4,39 +4,13 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time;
 use libc::*;
+use regrow_sys::sockets::is_server;
 use regrow_sys::{Returned, Syscall, borrow, buffer, failure};
 
 /// The rank's `connect` or `bind`.
 #[inline(never)]
 pub fn answer(call: Syscall) -> Option<Returned> {
     warn_of_network(call).or_else(|| connect(call))
-}
-
-/// Whether an address is that of a server, other than those that the C library asks for names. It does that in whichever
-/// thread first needs one, and to ask twice does no harm.
-pub fn is_server(address: &[u8]) -> bool {
-    const SERVICES: [&[u8]; 11] = [
-        b"/var/run/nscd/",
-        b"/run/nscd/",
-        b"/run/systemd/",
-        b"/var/lib/sss/",
-        b"/var/run/nslcd/",
-        b"/run/nslcd/",
-        b"/var/run/samba/winbindd/",
-        b"/run/samba/winbindd/",
-        b"/var/run/avahi-daemon/",
-        b"/run/avahi-daemon/",
-        b"/dev/log",
-    ];
-    const SERVICE_PORTS: [u16; 5] = [0, 53, 111, 389, 636];
-    let Some((family, rest)) = address.split_first_chunk() else { return false };
-    match i32::from(sa_family_t::from_ne_bytes(*family)) {
-        AF_UNIX => !rest.is_empty() && !SERVICES.iter().any(|service| rest.starts_with(service)),
-        AF_INET | AF_INET6 => {
-            rest.first_chunk().is_some_and(|&port| !SERVICE_PORTS.contains(&u16::from_be_bytes(port)))
-        }
-        _ => false,
-    }
 }
 
 /// Whether the call opens a connection to anything but a name service.

@@ -6,15 +6,14 @@
 //! The program's stack may be small (`patch::entry`). So the stages are not inlined, and a call pays only for its own.
 
 mod machine;
-pub mod renumbering;
 mod variants;
 
-use crate::children::{Start, pipes, segments};
-use crate::files::turns;
+use crate::children::{Start, pipes};
+use crate::files::{renumbering, segments, turns};
 use crate::outage::others::FileCall;
 use crate::threads;
 use crate::undoing::shared_offsets::OffsetTurn;
-use crate::{children, code, datagrams, files, identity, network, script, signals, time, undoing};
+use crate::{children, code, datagrams, files, identity, network, script, signals, time, undoing, unwatched};
 use libc::*;
 use regrow_sys::table::{BY_LOADER, NUMBERS, is_watched};
 use regrow_sys::{Look, Op, Place, Returned, Role, Syscall, role};
@@ -29,12 +28,6 @@ pub static WATCHED: [bool; NUMBERS] = {
     }
     table
 };
-
-/// Whether the call reaches something that others share, in a way that nothing here can follow.
-pub fn is_unseen(call: Syscall) -> bool {
-    matches!(call.op(), Op::Ipc(_) | Op::Refused(_))
-        && !(call.number == SYS_shmat && segments::is_private(call.int(0)))
-}
 
 pub enum Routed {
     /// The C library should go on and make the call.
@@ -53,7 +46,7 @@ impl From<Option<Returned>> for Routed {
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
 pub fn route(asked: Syscall, stack: usize) -> Routed {
     let op = asked.op();
-    if op == Op::Start && !children::starts_thread(asked) {
+    if op == Op::Start && !regrow_sys::process::starts_thread(asked) {
         crate::unplaced_output::note();
         role::expect_child();
     }
@@ -113,7 +106,7 @@ pub fn route(asked: Syscall, stack: usize) -> Routed {
         result.get_or_insert_with(|| call.execute());
     }
     if let Some(file_call) = file_call {
-        result = Some(file_call.finish(result));
+        result = Some(file_call.finish(result, answer_helper));
     }
     // These must outlive the call, so it cannot be left to the C library.
     if pass.is_some() || offset_turn.is_some() || !moved_paths.is_empty() {
@@ -140,17 +133,20 @@ fn answer_at_once(call: Syscall, op: &Op) -> Option<Returned> {
     }
     regrow_snapshot::note_call(call.number, &call.args);
     let answer = code::route(call).or_else(|| identity::answer(call));
-    answer.or_else(|| threads::is_inside().then(|| files::handlers::before_call(call))?).or_else(|| match *op
-    {
-        Op::Identity if call.number == SYS_prlimit64 => set_limit(call),
-        Op::Memory => files::before_remapping(call),
-        Op::Map { flags, .. } if flags & MAP_FIXED != 0 => files::before_remapping(call),
-        Op::Exec(_) | Op::Exit => {
-            children::note_leaving(call);
-            None
-        }
-        _ => signals::interrupt_sleep(call),
-    })
+    answer
+        .or_else(|| threads::is_inside().then(|| files::handlers::before_call(call, &script::CHECKS))?)
+        .or_else(|| match *op {
+            Op::Identity if call.number == SYS_prlimit64 => set_limit(call),
+            Op::Memory => files::before_remapping(call, unwatched::begin),
+            Op::Map { flags, .. } if flags & MAP_FIXED != 0 => {
+                files::before_remapping(call, unwatched::begin)
+            }
+            Op::Exec(_) | Op::Exit => {
+                children::note_leaving(call);
+                None
+            }
+            _ => signals::interrupt_sleep(call),
+        })
 }
 
 fn set_limit(call: Syscall) -> Option<Returned> {
@@ -207,6 +203,12 @@ fn dispatch(call: Syscall, op: &Op, helper: Option<Role>, stack: usize) -> Route
         _ => answer_rank(call, op),
     };
     result.into()
+}
+
+/// For a call that is tried again after an outage.
+fn answer_helper(role: Role, call: Syscall) -> Option<Returned> {
+    let answer = if role == Role::Script { script::route(call) } else { children::calls::route(call) };
+    answer.or_else(|| code::before_kernel(call))
 }
 
 /// Most such calls concern nobody, and so do not ask whether this is the rank.

@@ -13,20 +13,30 @@ use crate::files::inventory::{self, Election};
 use crate::files::pinned::Pinned;
 use crate::files::{self, Announced, writing_through};
 use crate::undoing::others;
-use crate::{Session, lease, script, unwatched};
+use crate::{Session, lease};
 use regrow_shm::Board;
 use regrow_sys::{Returned, Role, Syscall};
 use std::os::fd::BorrowedFd;
 
+/// What the layer of processes has to do among these steps.
+pub struct Checks {
+    /// A script claims nothing, so whatever another process could notice needs a fence.
+    pub raise_fences: fn(Syscall),
+    /// Answers a call that names a process which is no longer the one that is meant.
+    pub check_ids: fn(&Board<BorrowedFd>, Syscall) -> Option<Returned>,
+    /// Sees to code that is about to run without this library.
+    pub note_unwatched: fn(&Board<BorrowedFd>, Syscall),
+}
+
 pub enum Actor<'a, 'session, 'change> {
     Rank(&'a mut Session<'session>, &'a mut Announced<'change>),
     /// It has no receipts. Any of its calls may come here, since only these steps can tell whether one changes a file.
-    Unrecorded(Role),
+    Unrecorded(Role, &'static Checks),
 }
 
 /// `None` if the call changes no file, and has not been made.
 pub fn change(mut actor: Actor, call: Syscall) -> Option<Returned> {
-    let role = if let Actor::Unrecorded(role) = actor { role } else { Role::Rank };
+    let role = if let Actor::Unrecorded(role, _) = actor { role } else { Role::Rank };
     let board = &role.board();
     if matches!(role, Role::Rank | Role::Child) {
         files::await_resumed_ranks(board, call);
@@ -35,13 +45,13 @@ pub fn change(mut actor: Actor, call: Syscall) -> Option<Returned> {
     let mut pinned = (role == Role::Child).then(|| Pinned::of(call)).flatten();
     match (&mut actor, &pinned) {
         (Actor::Rank(session, _), _) => session.require_no_intruder_for(call),
-        _ if role == Role::Script => script::raise_fences(call),
+        (Actor::Unrecorded(Role::Script, checks), _) => (checks.raise_fences)(call),
         _ if role == Role::Handler => files::handlers::claim(call),
         (_, Some(Pinned { failure: Some(_), .. })) => {}
         (_, pinned) => files::claim_for_child(pinned.as_ref().map_or(call, |it| it.call)),
     }
-    if matches!(role, Role::Script | Role::Child)
-        && let answer @ Some(_) = script::ids::check(board, call)
+    if let Actor::Unrecorded(Role::Script | Role::Child, checks) = actor
+        && let answer @ Some(_) = (checks.check_ids)(board, call)
     {
         return answer;
     }
@@ -55,7 +65,7 @@ pub fn change(mut actor: Actor, call: Syscall) -> Option<Returned> {
                 Err(result) => return Some(result),
             };
         }
-        Actor::Unrecorded(_) => keep_record(board, call),
+        Actor::Unrecorded(_, checks) => keep_record(board, call, checks),
     }
 
     let form = pinned.as_ref().map_or(call, |it| it.call);
@@ -70,12 +80,12 @@ pub fn change(mut actor: Actor, call: Syscall) -> Option<Returned> {
     pinned.map_or(result, |pinned| Some(pinned.answer(result.unwrap_or_else(|| form.execute()))))
 }
 
-fn keep_record(board: &Board<BorrowedFd>, call: Syscall) {
+fn keep_record(board: &Board<BorrowedFd>, call: Syscall, checks: &Checks) {
     writing_through::note_system(board, call);
     others::note_closing(call);
     // A record of how a file was must not come late either, and making one may take long.
     lease::await_for(board, call);
-    unwatched::before(board, call);
+    (checks.note_unwatched)(board, call);
     others::keep_for(board, call);
     inventory::before_call(board, call.without_resolve());
     lease::await_for(board, call);

@@ -166,7 +166,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     // Any other handler is the program's own code again, and may never come back to a lookup that it has interrupted.
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     threads::lookups::with(is_backtrace(signal, handler), || unsafe {
-        crate::gate::collectors::run_handler(signal, || {
+        crate::collectors::run_handler(signal, || {
             std::mem::transmute::<usize, Handler>(handler)(signal, info, context)
         })
     });
@@ -438,7 +438,7 @@ fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
         }
         let is_handler = ![SIG_DFL, SIG_IGN].contains(&new.handler);
         has_added_info.store(is_handler && new.flags & SA_SIGINFO as usize == 0, SeqCst);
-        if is_handler && call.int(0) == SIGSEGV && crate::patch::is_in_library(new.handler, b"libgfortran") {
+        if is_handler && call.int(0) == SIGSEGV && crate::loaded::is_in_library(new.handler, b"libgfortran") {
             BACKTRACE.store(new.handler, SeqCst);
         }
         if is_handler {

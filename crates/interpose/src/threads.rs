@@ -3,11 +3,14 @@
 pub mod lookups;
 
 use crate::Session;
+use regrow_snapshot::running_time;
+use regrow_sys::Syscall;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{sleep, thread};
 use regrow_sys::role;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -112,4 +115,21 @@ pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Sessio
 /// Whether the last session was entered from this part of a stack. It is true only once for each.
 pub fn has_entered_from(frames: Range<usize>) -> bool {
     frames.contains(&ENTERED_AT.load(Relaxed)) && frames.contains(&ENTERED_AT.swap(0, Relaxed))
+}
+
+/// A thread that polls for another's work sleeps for less than this, as a rule.
+const LONG_SLEEP: Duration = Duration::from_millis(500);
+/// In milliseconds.
+static END_OF_LONG_SLEEP: AtomicU64 = AtomicU64::new(0);
+
+/// The [`running_time`] at which the main thread's latest long sleep ends.
+pub fn end_of_long_sleep() -> Duration {
+    Duration::from_millis(END_OF_LONG_SLEEP.load(Relaxed))
+}
+
+pub fn note_sleep(call: Syscall, length: Duration) {
+    let is_sleep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep);
+    if is_sleep && length >= LONG_SLEEP && is_recorded_thread() {
+        END_OF_LONG_SLEEP.store(running_time().saturating_add(length).as_millis() as u64, Relaxed);
+    }
 }

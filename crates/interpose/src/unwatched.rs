@@ -11,78 +11,21 @@ mod tracer;
 
 pub use tracer::serve_if_summoned;
 
-use crate::code::{library_in, words};
+use crate::files::programs::{cannot_be_watched, program_of, words};
 use crate::files::this_host;
-use crate::outage::others::look_before;
 use crate::undoing::others::keep_unseen;
 use libc::*;
-use regrow_code::unwatched::{gains_privilege, ignores_preload, is_trusted, mark_computer};
+use regrow_code::unwatched::{gains_privilege, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
-use regrow_sys::paths::{file_name, show};
+use regrow_sys::paths::show;
 use regrow_sys::process::real_pid;
-use regrow_sys::procfs::{self, path_of};
+use regrow_sys::procfs::{self};
 use regrow_sys::{Syscall, halt_by, role};
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
-
-/// Whether the call starts a program that is not sure to load this library, and that may do more than list libraries.
-pub fn cannot_be_watched(call: Syscall) -> bool {
-    let (path, lists) = match call.number {
-        SYS_execve => (call.path(0).to_vec(), 1),
-        SYS_execveat => (path_through_descriptor(call), 2),
-        _ => return false,
-    };
-    if look_before(call, || rustix::fs::access(&path[..], rustix::fs::Access::EXEC_OK)).is_err() {
-        return false;
-    }
-    let (arguments, environment) = (words(call, lists), words(call, lists + 1));
-    let has = |options: &[&str]| arguments.get(1).is_some_and(|it| options.contains(&&*show(it)));
-    let variable = |name: &str| environment.iter().rev().find_map(|it| it.strip_prefix(name.as_bytes()));
-    // A container may lack the library, or the `/proc` in which that finds the board.
-    let is_there = |path: &[u8]| rustix::fs::access(path, rustix::fs::Access::READ_OK) != Err(Errno::NOENT);
-    // `code` puts the library back into a list that has lost it, though not for `execveat`.
-    let is_put_back = || call.number == SYS_execve && crate::code::library().is_some_and(|it| is_there(&it));
-    let is_preloaded = is_there(b"/proc/self/fd")
-        && variable("LD_PRELOAD=")
-            .is_some_and(|list| library_in(list).is_some_and(is_there) || is_put_back());
-    match file_name(&path) {
-        // That is how Python finds libraries, and what `ldd` runs.
-        b"ldconfig" | b"ldconfig.real" if has(&["-p", "--print-cache", "--version"]) => false,
-        name if name.starts_with(b"ld-linux") || name == b"ld.so" => {
-            let is_program =
-                |it: &&Vec<u8>| rustix::fs::stat(&it[..]).is_ok_and(|it| it.st_mode & S_IFMT == S_IFREG);
-            let only_lists = has(&["--verify", "--list", "--version", "--help"])
-                || variable("LD_TRACE_LOADED_OBJECTS=").is_some();
-            let program = arguments.iter().skip(1).find(is_program);
-            !only_lists
-                && arguments.len() > 1
-                && (!is_preloaded || program.is_none_or(|it| ignores_preload(it)))
-        }
-        _ => !is_preloaded || ignores_preload(&path),
-    }
-}
-
-/// What `execveat` is about to run, even if that has no name.
-fn path_through_descriptor(call: Syscall) -> Vec<u8> {
-    let (descriptor, path) = (format!("/proc/self/fd/{}", call.int(0)).into_bytes(), call.path(1));
-    match path {
-        [] => descriptor,
-        _ if path.starts_with(b"/") || call.int(0) == AT_FDCWD => path.to_vec(),
-        _ => [&descriptor, &b"/"[..], path].concat(),
-    }
-}
-
-/// The name of what `execve` or `execveat` is about to run.
-pub fn program_of(call: Syscall) -> Vec<u8> {
-    match call.number {
-        SYS_execve => call.path(0).to_vec(),
-        _ if call.path(1).is_empty() => path_of(call.int(0)),
-        _ => path_through_descriptor(call),
-    }
-}
 
 /// Comes before each call by a script or a child, and before the rank's own `exec`.
 pub fn before(board: &Board<BorrowedFd>, call: Syscall) {

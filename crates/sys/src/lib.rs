@@ -19,6 +19,7 @@ pub mod paths;
 pub mod process;
 pub mod procfs;
 pub mod role;
+pub mod sockets;
 pub mod table;
 
 pub use call::{Returned, Syscall, at, borrow, buffer, failure, raw, returned};

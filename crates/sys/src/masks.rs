@@ -1,6 +1,6 @@
 //! Masks of signals. The kernel kills a process that traps while the trap's signal is blocked, so no mask may hold one.
 
-use crate::raw;
+use crate::{Syscall, raw};
 use libc::{SIG_SETMASK, SYS_rt_sigprocmask};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -28,4 +28,12 @@ pub fn without_signals<T>(action: impl FnOnce() -> T) -> T {
     let result = action();
     swap();
     result
+}
+
+/// Gives the former mask.
+pub fn mask_signals(how: i32, set: u64) -> u64 {
+    let mut former = 0u64;
+    let args = [how as usize, &raw const set as usize, &raw mut former as usize, size_of::<u64>(), 0, 0];
+    Syscall { number: SYS_rt_sigprocmask, args }.execute();
+    former
 }

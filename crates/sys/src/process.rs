@@ -1,7 +1,9 @@
-//! The calling process and thread, as the kernel knows them.
+//! The calling process and thread, as the kernel knows them, and the calls that start or name others.
 
 use crate::Syscall;
+use libc::*;
 use std::arch::asm;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The address of this thread's control block. Unlike its tid, that survives a restore.
@@ -36,7 +38,7 @@ pub fn thread_id() -> i32 {
 /// Sends this thread a signal, as the kernel does with the failure of a call.
 pub fn raise(signal: i32) {
     let args = [real_pid(), thread_id(), signal, 0, 0, 0];
-    Syscall { number: libc::SYS_tgkill, args: args.map(|it| it as usize) }.execute();
+    Syscall { number: SYS_tgkill, args: args.map(|it| it as usize) }.execute();
 }
 
 /// A signal may end it early.
@@ -58,4 +60,55 @@ pub fn command_name() -> String {
 
 pub fn is_command(names: &[&str]) -> bool {
     rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
+}
+
+/// Those of a call that starts a process or a thread.
+pub fn flags_of(call: Syscall) -> i32 {
+    match call.number {
+        SYS_clone => call.args[0] as i32,
+        SYS_clone3 => call.input::<u64>(0).unwrap_or(0) as i32,
+        SYS_vfork => CLONE_VM | CLONE_VFORK,
+        _ => 0,
+    }
+}
+
+pub fn starts_thread(call: Syscall) -> bool {
+    flags_of(call) & CLONE_THREAD != 0
+}
+
+pub fn suspends_parent(call: Syscall) -> bool {
+    flags_of(call) & CLONE_VFORK != 0
+}
+
+/// Which arguments of a call are ids of processes or threads.
+pub fn arguments_with_ids(call: Syscall) -> Range<usize> {
+    match call.number {
+        SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_kcmp => 0..2,
+        SYS_getpriority | SYS_setpriority if call.int(0) == PRIO_PROCESS as i32 => 1..2,
+        SYS_ioprio_get | SYS_ioprio_set if call.int(0) == 1 => 1..2,
+        SYS_perf_event_open => 1..2,
+        SYS_kill
+        | SYS_tkill
+        | SYS_rt_sigqueueinfo
+        | SYS_prlimit64
+        | SYS_getpgid
+        | SYS_getsid
+        | SYS_setpgid
+        | SYS_pidfd_open
+        | SYS_sched_getaffinity
+        | SYS_sched_setaffinity
+        | SYS_sched_getparam
+        | SYS_sched_setparam
+        | SYS_sched_getscheduler
+        | SYS_sched_setscheduler
+        | SYS_sched_getattr
+        | SYS_sched_setattr
+        | SYS_sched_rr_get_interval
+        | SYS_get_robust_list
+        | SYS_move_pages
+        | SYS_migrate_pages
+        | SYS_process_vm_readv
+        | SYS_process_vm_writev => 0..1,
+        _ => 0..0,
+    }
 }

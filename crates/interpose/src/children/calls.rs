@@ -17,7 +17,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
         // Python closes every descriptor before it starts a program.
         Op::Close(LENT_BOARD) => Some(failure(libc::EBADF)),
         Op::CloseRange => Some(files::close_range_but(call, LENT_BOARD..=LENT_BOARD)),
-        _ => safeguards::change(Actor::Unrecorded(Role::Child), call),
+        _ => safeguards::change(Actor::Unrecorded(Role::Child, &crate::script::CHECKS), call),
     };
     IS_INSIDE.set(was_inside);
     result

@@ -13,7 +13,6 @@ pub mod pipes;
 mod printing;
 pub mod rehearsal;
 mod relay;
-pub mod segments;
 mod trails;
 mod vfork;
 mod waiting;
@@ -24,6 +23,7 @@ pub use printing::print_before_abort;
 pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
+use crate::family::UNREAPED;
 use crate::files::{Intent, Lent};
 use crate::loan::{Loan, has_descendants, is_alive};
 use crate::session::Question;
@@ -34,11 +34,13 @@ use pipes::Given;
 use printing::Diverted;
 use regrow_protocol::rank::Recalled;
 use regrow_sys::limits::impose_on_child;
+use regrow_sys::process::flags_of;
+use regrow_sys::process::suspends_parent;
 use regrow_sys::{Returned, Role, Syscall, role};
 use rehearsal::Rehearsed;
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use trails::Trailhead;
 
 const START: i64 = SYS_clone;
@@ -51,8 +53,6 @@ static IS_STARTING: AtomicBool = AtomicBool::new(false);
 static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 /// True in a rank that has started a child, and in that child until its `exec`.
 static IS_RANKS_IMAGE: AtomicBool = AtomicBool::new(false);
-/// How many children have not been waited for. Any thread may ask, without a lock.
-static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 pub struct Children {
@@ -69,7 +69,6 @@ pub struct Children {
     loan: Option<Loan>,
     /// The family that has the trail.
     trailed: Option<u64>,
-    untold_segments: segments::Untold,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
     /// A process that descends from the rank was alive when it last looked.
@@ -117,31 +116,9 @@ pub enum Start {
     Live,
 }
 
-fn flags_of(call: Syscall) -> i32 {
-    match call.number {
-        SYS_clone => call.args[0] as i32,
-        SYS_clone3 => call.input::<u64>(0).unwrap_or(0) as i32,
-        SYS_vfork => CLONE_VM | CLONE_VFORK,
-        _ => 0,
-    }
-}
-
-pub fn starts_thread(call: Syscall) -> bool {
-    flags_of(call) & CLONE_THREAD != 0
-}
-
-pub fn suspends_parent(call: Syscall) -> bool {
-    flags_of(call) & CLONE_VFORK != 0
-}
-
 /// The first thing that a child of `vfork` or `posix_spawn` does.
 pub fn begin_in_shared_memory() {
     impose_on_child(false);
-}
-
-/// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
-pub fn is_unannounced(call: Syscall) -> bool {
-    flags_of(call) & CLONE_THREAD == 0 && !role::is_lending()
 }
 
 /// `stack` is the program's stack pointer.

@@ -1,207 +1,14 @@
-//! Pipes between a rank and its children. Replay makes real pipes too, so their numbers agree.
-//!
-//! Every pipe that the rank has made is lent from the start of a child until the last child has ended. Meanwhile each
-//! call on it is a receipt (`exchange`), and so at the end is what it holds (`inherited`). Then it is the rank's own
-//! again. Where a call cannot be recorded, as when a second thread makes it, replay halts at that child.
+//! Follows the rank's calls on [its pipes](crate::files::pipes), and sees which of them need a receipt.
 
-use super::exchange::{self, Kind, exchange};
+use super::exchange::exchange;
 use crate::files;
+pub use crate::files::pipes::*;
 use crate::files::turns::{self, Ask};
 use crate::threads::{self, Patience};
 use libc::*;
-use regrow_sys::procfs::path_of;
-use regrow_sys::{Returned, Syscall, borrow, failure};
+use regrow_sys::{Returned, Syscall, failure};
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
-
-const UNLISTED: u8 = 0;
-/// No child has it.
-const OWN: u8 = 1;
-/// It is lent to a child of this incarnation.
-const LIVE: u8 = 2;
-/// Its child was an earlier incarnation's.
-const REPLAYED: u8 = 3;
-/// One of a pair of sockets, an `eventfd`, or a pipe that a second thread or the script has used. Its calls are not recorded.
-const UNRECORDED: u8 = 4;
-/// It was a pipe to `tee`, whose work the rank has taken over.
-const COPIED: u8 = 5;
-/// An epoll that watches a pipe.
-const EPOLL: u8 = 6;
-/// The same, once a child has been started. Its events are recorded for as long as it is open.
-const RECORDED_EPOLL: u8 = 7;
-/// The master of a pseudo-terminal. Its calls are not recorded, and any child can open the other side by name.
-const TERMINAL: u8 = 8;
-/// The job's [stdin](files::stdin).
-const INPUT: u8 = 9;
-
-/// What each descriptor is. Any thread may look, without a lock.
-static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(UNLISTED) }; 1 << 16];
-/// Greater than every descriptor that has been listed.
-static END: AtomicUsize = AtomicUsize::new(0);
-/// The pipes that a script has filled for the program, as for a here-document. A child may take from those too.
-static FILLED: OnceLock<Vec<RawFd>> = OnceLock::new();
-/// Whether a call on a lent pipe has gone unrecorded.
-static HAS_MISSED: AtomicBool = AtomicBool::new(false);
-
-fn state(fd: RawFd) -> u8 {
-    STATES.get(fd as usize).map_or(UNLISTED, |state| state.load(Relaxed))
-}
-
-fn set(fd: RawFd, state: u8) {
-    if let Some(slot) = STATES.get(fd as usize) {
-        slot.store(state, Relaxed);
-        END.fetch_max(fd as usize + 1, Relaxed);
-    }
-}
-
-fn all(wanted: u8) -> impl Iterator<Item = RawFd> {
-    (0..END.load(Relaxed) as RawFd).filter(move |&fd| state(fd) == wanted)
-}
-
-fn is_listed(fd: RawFd) -> bool {
-    state(fd) != UNLISTED
-}
-
-fn is_followed(fd: RawFd) -> bool {
-    !matches!(state(fd), UNLISTED | COPIED)
-}
-
-pub fn is_ranks_own(fd: RawFd) -> bool {
-    is_followed(fd) && !(FILLED.get().is_some_and(|filled| filled.contains(&fd)) && is_filled(fd))
-}
-
-/// Whether this is the reading end of a pipe that the process cannot write to.
-fn is_filled(fd: RawFd) -> bool {
-    let is_read_only =
-        |fd| rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|it| it.bits() as i32 & O_ACCMODE == O_RDONLY);
-    let are_all_read_only =
-        |open: Vec<RawFd>| open.into_iter().filter(|&it| inode(it) == inode(fd)).all(is_read_only);
-    path_of(fd).starts_with(b"pipe:") && files::open_descriptors().is_ok_and(are_all_read_only)
-}
-
-pub fn note_input(fd: RawFd) {
-    set(fd, INPUT);
-}
-
-pub fn is_input(fd: RawFd) -> bool {
-    state(fd) == INPUT
-}
-
-pub fn copy_to_logs(fd: RawFd) {
-    set(fd, COPIED);
-}
-
-pub fn has_copied() -> bool {
-    all(COPIED).next().is_some()
-}
-
-pub fn is_copied_to_logs(fd: RawFd) -> bool {
-    state(fd) == COPIED
-}
-
-/// Which of the rank's descriptors a child can get.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Given {
-    Any,
-    /// Only those that survive `exec`, as with `system`.
-    Inheritable,
-}
-
-fn is_given(wanted: u8, given: Given) -> bool {
-    let is_inheritable = |fd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.is_empty());
-    all(wanted).any(|fd| given == Given::Any || is_inheritable(fd))
-}
-
-pub fn has_unrecorded(given: Given) -> bool {
-    is_given(UNRECORDED, given) || is_given(TERMINAL, Given::Any)
-}
-
-fn change_all(from: u8, to: u8) {
-    all(from).for_each(|fd| set(fd, to));
-}
-
-/// A child is about to start. `None` if it might be given a pipe whose contents have been lost.
-pub fn hand_over(is_replayed: bool, given: Given) -> Option<()> {
-    if is_given(OWN, given) || is_given(LIVE, given) {
-        [OWN, LIVE].into_iter().for_each(|from| change_all(from, if is_replayed { REPLAYED } else { LIVE }));
-        change_all(EPOLL, RECORDED_EPOLL);
-    }
-    (!is_given(REPLAYED, given)).then_some(())
-}
-
-/// Lists what the process has made or inherited before it was recorded.
-pub fn adopt(descriptors: &[RawFd]) {
-    let access = |fd| rustix::fs::fcntl_getfl(borrow(fd)).map(|flags| flags.bits() as i32 & O_ACCMODE);
-    let filled = descriptors.iter().copied().filter(|&fd| !is_input(fd) && is_filled(fd));
-    FILLED.get_or_init(|| filled.collect()).iter().for_each(|&fd| set(fd, OWN));
-    for &fd in descriptors.iter().filter(|&&fd| fd > STDERR_FILENO) {
-        let is_other_end = |&other: &RawFd| inode(other) == inode(fd) && access(other) != access(fd);
-        match path_of(fd) {
-            name if name.starts_with(b"pipe:") && descriptors.iter().any(is_other_end) => set(fd, OWN),
-            name if name.starts_with(b"socket:") || name == b"anon_inode:[eventfd]" => set(fd, UNRECORDED),
-            _ => note_opened(fd),
-        }
-    }
-}
-
-/// A child that is part of the script is about to start.
-pub fn hand_to_script() {
-    change_all(OWN, UNRECORDED);
-}
-
-pub fn lent() -> impl Iterator<Item = RawFd> {
-    all(LIVE).chain(all(REPLAYED))
-}
-
-/// No child is left, and the real pipes hold what they should.
-pub fn take_back() {
-    [LIVE, REPLAYED].into_iter().for_each(|from| change_all(from, OWN));
-}
-
-pub fn miss_a_call() {
-    HAS_MISSED.store(true, Relaxed);
-}
-
-/// The answer is forgotten with the last child.
-pub fn has_missed_a_call(is_last: bool) -> bool {
-    HAS_MISSED.fetch_and(!is_last, Relaxed)
-}
-
-fn is_recorded(fd: RawFd) -> bool {
-    matches!(state(fd), LIVE | REPLAYED | RECORDED_EPOLL | INPUT)
-}
-
-fn inode(fd: RawFd) -> Option<(u64, u64)> {
-    rustix::fs::fstat(borrow(fd)).ok().map(|status| (status.st_dev, status.st_ino))
-}
-
-/// The rank has opened a path. Whatever its name, it may be a listed pipe again, or a new pseudo-terminal.
-pub fn note_opened(fd: RawFd) {
-    let Ok(status) = rustix::fs::fstat(borrow(fd)) else { return };
-    match status.st_mode & S_IFMT {
-        S_IFCHR if status.st_rdev == makedev(5, 2) => {
-            set(fd, TERMINAL);
-            if super::UNREAPED.load(Relaxed) > 0 {
-                HAS_MISSED.store(true, Relaxed);
-            }
-        }
-        S_IFIFO => {
-            let is_same =
-                |&end: &RawFd| is_followed(end) && inode(end) == Some((status.st_dev, status.st_ino));
-            if let Some(end) = (0..END.load(Relaxed) as RawFd).find(is_same) {
-                set(fd, state(end));
-            }
-        }
-        _ => {}
-    }
-}
-
-/// Whether the call is a `writev` by another name, to what was the pipe to `tee`.
-pub fn is_vector_for_logs(call: Syscall) -> bool {
-    (call.number == SYS_vmsplice || call.number == SYS_pwritev2 && call.args[3] as i64 == -1)
-        && is_copied_to_logs(call.int(0))
-}
+use std::sync::atomic::Ordering::Relaxed;
 
 pub fn concerns_us(call: Syscall) -> bool {
     match call.number {
@@ -214,9 +21,9 @@ pub fn concerns_us(call: Syscall) -> bool {
         SYS_epoll_ctl => is_listed(call.int(2)),
         _ if is_vector_for_logs(call) => true,
         SYS_tee if is_copied_to_logs(call.int(1)) => true,
-        _ => match exchange::kind(call) {
+        _ => match kind(call) {
             Some(Kind::Read | Kind::Write) => is_listed(call.int(0)),
-            Some(kind) => exchange::descriptors(call, kind).into_iter().any(is_recorded),
+            Some(kind) => descriptors(call, kind).into_iter().any(is_recorded),
             None => false,
         },
     }
@@ -261,7 +68,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
             }
             Some(make())
         }
-        SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl if exchange::kind(call).is_none() => {
+        SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl if kind(call).is_none() => {
             let copy = make();
             set(copy as RawFd, state(fd));
             Some(copy)
@@ -283,7 +90,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
         }
         SYS_tee if is_copied_to_logs(call.int(1)) => peek_for_logs(call),
         _ if let Some(errno) = call.flaw_of_buffers() => Some(failure(errno)),
-        _ => use_ends(call, exchange::kind(call)?),
+        _ => use_ends(call, kind(call)?),
     }
 }
 
@@ -303,7 +110,7 @@ fn peek_for_logs(call: Syscall) -> Option<Returned> {
 }
 
 fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
-    let mut fds = exchange::descriptors(call, kind);
+    let mut fds = descriptors(call, kind);
     match kind {
         _ if !fds.iter().copied().any(is_input) => {}
         Kind::Read => return files::stdin::read(call),

@@ -32,7 +32,7 @@ fn execute(number: i64, [a, b, c, d]: [usize; 4]) -> Returned {
 }
 
 fn digest(exec: Syscall) -> u32 {
-    let words = crate::code::words(exec, if exec.number == SYS_execve { 1 } else { 2 });
+    let words = crate::files::programs::words(exec, if exec.number == SYS_execve { 1 } else { 2 });
     crc32fast::hash(&words.join(&0))
 }
 

@@ -34,7 +34,7 @@ pub fn is_interpreters(call: Syscall) -> bool {
         }
     };
     // The C library keeps the address that it will return to where a first argument would be.
-    crate::is_interpreter()
+    crate::python::is_interpreter()
         && object(call.args[0]).is_some_and(|(base, path)| {
             let name = file_name(path);
             let name = name.strip_prefix(b"lib").unwrap_or(name);
@@ -42,6 +42,6 @@ pub fn is_interpreters(call: Syscall) -> bool {
             let program = object(unsafe { libc::getauxval(libc::AT_ENTRY) } as usize);
             program.is_some_and(|program| program.0 == base)
                 || name.starts_with(b"_posixsubprocess")
-                || crate::INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
+                || crate::python::INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
         })
 }

@@ -1,8 +1,8 @@
 //! `wait4` and `waitid`. How a child ended is a receipt.
 
-use super::UNREAPED;
 use super::zombies::{self, Ending};
 use crate::Session;
+use crate::family::UNREAPED;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::Used;

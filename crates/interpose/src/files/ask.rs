@@ -4,7 +4,7 @@
 use super::MOST_RECORDED;
 use super::table::{Kind, State};
 use crate::Session;
-use crate::route::renumbering::{recount_links, renumber};
+use crate::files::renumbering::{recount_links, renumber};
 use crate::session::Question;
 use libc::*;
 use regrow_protocol::rank::Recalled;

@@ -89,7 +89,7 @@ impl Session<'_> {
                     status.map(|it| (it.st_size as u64, it.st_mtime, it.st_mtime_nsec as u32));
                 // A directory that the rank has removed itself gets a stand-in.
                 file.is_lost = file.attributes.is_none()
-                    && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
+                    && status.is_none_or(|status| crate::files::is_deleted(&status, &at.path));
                 if !file.is_copy {
                     let (was_lost, found) = (file.is_lost, file.found.clone());
                     let is_final = was_lost && super::deleted::is_final(fd, &found);

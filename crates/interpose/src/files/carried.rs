@@ -285,7 +285,7 @@ impl Session<'_> {
             return;
         }
         // One that is running may have listed a change that it has yet to make.
-        let is_alone = !has_descendants() && !crate::script::has_detached();
+        let is_alone = !has_descendants() && !crate::family::has_detached();
         let Ok(names) = with_lists(&board(), |lists| lists.follow().map(|()| lists.files_of(board().rank())))
         else {
             return;

@@ -3,7 +3,7 @@
 use super::ask::Asked;
 use super::table::is_listed;
 use super::turns::{self, Ask};
-use crate::route::make;
+use crate::reentry::make;
 use crate::session::Question;
 use libc::*;
 use regrow_sys::{End, Filled, Returned, Syscall, borrow, failure};

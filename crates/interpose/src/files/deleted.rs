@@ -78,8 +78,7 @@ pub fn keep_for_script(link: &str, found: &Found) -> Option<Kept> {
         .then_some(())?;
     // The link tells this without a question to the file server.
     let path = rustix::fs::readlink(link, Vec::new()).ok()?.into_bytes();
-    (path != found.at.path && crate::script::is_deleted(&rustix::fs::stat(link).ok()?, &path))
-        .then_some(())?;
+    (path != found.at.path && crate::files::is_deleted(&rustix::fs::stat(link).ok()?, &path)).then_some(())?;
     let file = rustix::fs::open(link, OFlags::CLOEXEC, Mode::empty()).ok()?;
     holders(found, Some(Holder::of(SCRIPT, found))).filter(|_| is_input(file.as_raw_fd(), found))?;
     Kept::of_deleted(file.as_raw_fd())

@@ -5,7 +5,7 @@ use super::table::{State, is_listed};
 use super::turns::{self, Ask};
 use super::{copy, in_pieces, locks, refuse};
 use crate::Session;
-use crate::children::pipes::is_copied_to_logs;
+use crate::files::pipes::is_copied_to_logs;
 use crate::loan::reserve_number;
 use crate::session::Question;
 use crate::threads::{self, Patience};

@@ -25,7 +25,7 @@ pub struct EarlyMappings {
 fn mapped() -> Vec<Vec<u8>> {
     let is_users =
         |path: &Vec<u8>| (super::machine::SURROUNDINGS.origin)(path) == regrow_snapshot::Origin::Job;
-    let paths = crate::code::mapped_files().into_iter().map(|(.., path)| path);
+    let paths = crate::files::programs::mapped_files().into_iter().map(|(.., path)| path);
     paths.filter(is_users).collect()
 }
 
@@ -42,7 +42,7 @@ impl Session<'_> {
     pub(crate) fn adopt_early_files(&mut self) {
         self.outside.files.early_mappings.files = mapped().into_iter().map(|path| (path, None)).collect();
         let is_nameless =
-            |fd| rustix::fs::fstat(borrow(fd)).is_ok_and(|it| crate::script::is_deleted(&it, &path_of(fd)));
+            |fd| rustix::fs::fstat(borrow(fd)).is_ok_and(|it| crate::files::is_deleted(&it, &path_of(fd)));
         let table = &self.outside.files.table;
         let written = table
             .select(|it| it.found.kind == Kind::Regular && it.found.flags & libc::O_ACCMODE == libc::O_RDWR);

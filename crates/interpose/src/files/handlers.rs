@@ -5,13 +5,14 @@
 use super::child_claims::claims_of_call;
 use super::claims::Log;
 use super::table::is_listed;
-use super::{concerns_us, paths, sync_for_others};
+use super::{concerns_us, paths, pipes, sync_for_others};
+use crate::Session;
 use crate::fence::{self, Fence};
 use crate::outage::patiently;
-use crate::safeguards::{self, Actor};
+use crate::safeguards::{self, Actor, Checks};
 use crate::undoing::complaint;
-use crate::{Session, children};
 use libc::*;
+use regrow_sys::process::starts_thread;
 use regrow_sys::{Edited, Look, Op, Returned, Role, Syscall, Transfer, borrow, halt_by, role};
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -44,9 +45,10 @@ fn is_transient(call: Syscall) -> Option<bool> {
         op if let Some(place) = op.place() => {
             paths::is_recorded_change(call, place).then_some(!matches!(op, Op::Enter(_)))
         }
-        Op::Start => children::is_unannounced(call).then_some(false),
-        Op::Write(Transfer { fd, at: None, .. }) if children::pipes::is_copied_to_logs(fd) => Some(false),
-        _ if children::pipes::is_vector_for_logs(call) => Some(false),
+        // The shell of a `system` is recorded.
+        Op::Start => (!starts_thread(call) && !role::is_lending()).then_some(false),
+        Op::Write(Transfer { fd, at: None, .. }) if pipes::is_copied_to_logs(fd) => Some(false),
+        _ if pipes::is_vector_for_logs(call) => Some(false),
         op if !op.takes_descriptor() || !concerns_us(call) => None,
         Op::Request { .. } => call.changed_descriptor().map(|_| true),
         Op::Read(Transfer { at: Some(_), .. }) | Op::Look { at: Look::Status | Look::FileSystem, .. } => None,
@@ -59,10 +61,10 @@ fn is_transient(call: Syscall) -> Option<bool> {
 }
 
 /// Comes before each call that is made from inside Regrow. The result is the call's, if that has been dealt with.
-pub fn before_call(call: Syscall) -> Option<Returned> {
+pub fn before_call(call: Syscall, checks: &'static Checks) -> Option<Returned> {
     let is_transient = is_transient(call).filter(|_| role::is_rank())?;
     IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
-    let changed = safeguards::change(Actor::Unrecorded(Role::Handler), call);
+    let changed = safeguards::change(Actor::Unrecorded(Role::Handler, checks), call);
     if call.open_flags().is_none() {
         return changed;
     }

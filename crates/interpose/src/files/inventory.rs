@@ -11,9 +11,9 @@ pub(crate) use election::Election;
 
 use super::own_disk::this_host;
 use super::{is_in_system, parted};
+use crate::files::{is_a_file, named_file};
 use crate::lease;
 use crate::outage::insist;
-use crate::script::{is_a_file, named_file};
 use crate::undoing::unsynced;
 use libc::*;
 use regrow_shm::Board;
@@ -391,7 +391,7 @@ fn note_changed_paths(board: &Board<BorrowedFd>, call: Syscall) {
         unsynced::note(board, path, is_tree);
         _ = counts(path) && parted::note_change(board, path);
     };
-    for place in call.places().filter(|_| crate::script::may_change(call)) {
+    for place in call.places().filter(|_| crate::files::may_change(call)) {
         let path = named(call, place, false);
         let kind = rustix::fs::lstat(&path[..]).map(|it| it.st_mode & S_IFMT);
         note(&path, matches!(call.op(), Op::Move { .. }) && kind == Ok(S_IFDIR));

@@ -66,7 +66,7 @@ pub fn sync_for_others() {
     let board = regrow_shm::Board::inherited();
     if let Some(board) = board.as_ref().filter(|board| board.has_unseen_writes() && board.spans_hosts()) {
         // Whatever is still running may write more.
-        board.set_unseen_writes(crate::loan::has_descendants() || crate::script::has_detached());
+        board.set_unseen_writes(crate::loan::has_descendants() || crate::family::has_detached());
         // To open each mount would hang on one that is dead. This waits only for those that have something to write.
         rustix::fs::sync();
     }

@@ -129,6 +129,11 @@ pub fn open_path(directory: BorrowedFd, path: &[u8]) -> Result<OwnedFd> {
     rustix::fs::openat(directory, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
 }
 
+/// NFS keeps a deleted file under a hidden name while it is open.
+pub fn is_deleted(status: &rustix::fs::Stat, path: &[u8]) -> bool {
+    status.st_nlink == 0 || regrow_undo::identity::is_hidden(path)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -6,11 +6,11 @@ use super::paths::SSSD;
 use super::stand_ins::areas_in;
 use super::table::Version;
 use crate::Outside;
-use crate::network::is_server;
 use libc::{AF_INET, AF_INET6, AF_UNIX};
 use regrow_code::{Client, Found};
 use regrow_snapshot::{Origin, Substitute, Surroundings};
 use regrow_sys::paths::{is_within, parent};
+use regrow_sys::sockets::is_server;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 

@@ -198,7 +198,7 @@ pub fn has_file(range: Range<usize>) -> bool {
 
 /// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
 /// The result is the call's, if it has been made.
-pub fn before_remapping(call: Syscall) -> Option<Returned> {
+pub fn before_remapping(call: Syscall, give_up_watching: fn(&str)) -> Option<Returned> {
     let is_advice = call.number == SYS_madvise
         && !matches!(call.int(2), MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_REMOVE);
     let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
@@ -215,7 +215,7 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
         return None;
     } else if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && role::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
-        crate::unwatched::begin("made an inherited mapping writable");
+        give_up_watching("made an inherited mapping writable");
     } else if role::is_rank() {
         let remap = |session: &mut Session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call));

@@ -48,6 +48,7 @@ mod mapped_on_nfs;
 mod mapped_pages;
 pub mod mapped_words;
 mod mapping;
+mod may_change;
 mod names;
 pub mod nfs;
 mod open;
@@ -56,12 +57,16 @@ mod own_disk;
 mod parted;
 mod paths;
 pub mod pinned;
+pub mod pipes;
+pub mod programs;
 mod read;
 mod read_ahead;
+pub mod renumbering;
 mod reopening;
 mod rewritten_blocks;
 mod scratch;
 mod script_locks;
+pub mod segments;
 pub mod semaphores;
 pub mod sockets;
 mod stand_ins;
@@ -87,9 +92,10 @@ pub use kernel_locks::locks_shown_by;
 pub use late::{end_helpers_change, note_helpers_change, note_late_call, note_unseen_reads};
 pub use leg::{await_resumed_ranks, check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
-pub use location::reopen;
+pub use location::{is_deleted, reopen};
 pub use mapping::has_file;
 pub use mapping::{before_remapping, shared_file_at};
+pub use may_change::{is_a_file, may_change, named_file};
 pub use open::{open_descriptors, without_openat2};
 pub use own_disk::{forget_host, this_host};
 pub use paths::{descriptor_named, expect_replay, is_in_system, note_beginning_of_replay, on_path};
@@ -137,6 +143,7 @@ pub struct Files {
     inputs: inputs::Inputs,
     turns: turns::Turns,
     sockets: Vec<sockets::Replayed>,
+    untold_segments: segments::Untold,
     pub(crate) early_mappings: early_mappings::EarlyMappings,
 }
 
@@ -168,6 +175,7 @@ impl Files {
             inputs: inputs::Inputs::default(),
             turns: turns::Turns::default(),
             sockets: Vec::new(),
+            untold_segments: segments::Untold::new(),
             early_mappings: early_mappings::EarlyMappings::default(),
         }
     }

@@ -10,7 +10,7 @@ use super::nfs::{only_outage, open_despite_creation, with_flags_for_nfs};
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
 use crate::Session;
-use crate::children::pipes;
+use crate::files::pipes;
 use crate::session::Question;
 use libc::*;
 use regrow_sys::paths::{MOST_LINKS, file_name, join, parent, show};

@@ -6,7 +6,7 @@ use super::ask::Asked;
 use super::table::is_listed;
 use super::turns::{self, Ask};
 use super::{open, refuse};
-use crate::children::pipes;
+use crate::files::pipes;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;

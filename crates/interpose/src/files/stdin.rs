@@ -4,14 +4,15 @@
 //! got, and drops that much before anybody reads on.
 
 use super::MOST_RECORDED;
+use super::pipes;
 use super::turns::{self, Ask};
 use crate::Session;
-use crate::children::{exchange, pipes};
 use crate::fence::{self, Fence};
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::{Board, Want};
+use regrow_sys::masks::mask_signals;
 use regrow_sys::process::{real_pid, sleep, thread_id};
 use regrow_sys::{Returned, Role, Syscall, borrow, buffer, failure, role};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -44,19 +45,19 @@ pub fn watch() {
 
 /// Tells the daemon who waits for a stdin that has not come. Until then the launcher leaves its terminal alone.
 pub fn before_call(call: Syscall) {
-    use exchange::Kind::*;
+    use pipes::Kind::*;
     if !IS_LATE.load(Relaxed) {
         return;
     }
-    let want = match (call.number, exchange::kind(call)) {
+    let want = match (call.number, pipes::kind(call)) {
         (_, Some(Read)) if is_input(call.int(0)) && is_blocking(call.int(0)) => Want::Awaited,
         (_, Some(kind @ (Read | Count | Poll | Select | Transfer)))
-            if exchange::descriptors(call, kind).into_iter().any(is_input) =>
+            if pipes::descriptors(call, kind).into_iter().any(is_input) =>
         {
             Want::Polled
         }
         (SYS_epoll_ctl, _) if is_input(call.int(2)) => Want::Polled,
-        (SYS_execve, _) if is_input(0) && crate::script::cannot_be_watched(call) => Want::Inherited,
+        (SYS_execve, _) if is_input(0) && crate::files::programs::cannot_be_watched(call) => Want::Inherited,
         _ => return,
     };
     board().want_input(want);
@@ -131,7 +132,7 @@ impl HeldSignals {
     }
 
     fn begin() -> HeldSignals {
-        HeldSignals(exchange::mask_signals(SIG_BLOCK, Self::HELD))
+        HeldSignals(mask_signals(SIG_BLOCK, Self::HELD))
     }
 
     /// Naps, and says whether a handler has run that ends a read.
@@ -143,7 +144,7 @@ impl HeldSignals {
         Self::execute(SYS_rt_sigaction, [signal as usize, 0, &raw mut action as usize, 8]);
         let (process, thread) = (real_pid(), thread_id());
         Self::execute(SYS_rt_tgsigqueueinfo, [process as usize, thread as usize, signal as usize, wait[1]]);
-        exchange::mask_signals(SIG_SETMASK, exchange::mask_signals(SIG_SETMASK, self.0));
+        mask_signals(SIG_SETMASK, mask_signals(SIG_SETMASK, self.0));
         let [handler, flags, ..] = action;
         ![SIG_DFL, SIG_IGN].contains(&handler) && flags & SA_RESTART as usize == 0
     }
@@ -151,7 +152,7 @@ impl HeldSignals {
 
 impl Drop for HeldSignals {
     fn drop(&mut self) {
-        exchange::mask_signals(SIG_SETMASK, self.0);
+        mask_signals(SIG_SETMASK, self.0);
     }
 }
 
@@ -183,7 +184,7 @@ pub fn read(call: Syscall) -> Option<Returned> {
 
 /// The rank is about to take bytes from it that no receipt will hold.
 pub fn before_transfer(call: Syscall) {
-    crate::children::segments::use_only_once(call, "`splice` or the like on its stdin");
+    crate::files::segments::use_only_once(call, "`splice` or the like on its stdin");
     threads::enter(Patience::Endless, |session| session.catch_up_with_stdin());
 }
 

@@ -24,8 +24,8 @@ use super::claims::{Key, key};
 use super::location::{Location, open_path};
 use super::names::unless_absent;
 use crate::fence::{self, Fence};
+use crate::files::{is_a_file, may_change};
 use crate::loan::{has_descendants, own_family};
-use crate::script::{is_a_file, may_change};
 use crate::{Session, lease};
 use libc::*;
 use regrow_shm::Board;
@@ -122,7 +122,7 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
     let is_server = |start: usize, len: usize| {
         // SAFETY: the kernel would read this address.
         start != 0
-            && crate::network::is_server(unsafe { buffer(start, (len as socklen_t as usize).min(128)) })
+            && regrow_sys::sockets::is_server(unsafe { buffer(start, (len as socklen_t as usize).min(128)) })
     };
     let has_server = |it: msghdr| is_server(it.msg_name as usize, it.msg_namelen as usize);
     match call.number {
@@ -140,7 +140,9 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
             return lasts("made a call whose effects cannot be seen");
         }
         SYS_execve => return Ok(None),
-        _ if crate::route::is_unseen(call) => return lasts("made a call whose effects cannot be seen"),
+        _ if crate::files::segments::is_unseen(call) => {
+            return lasts("made a call whose effects cannot be seen");
+        }
         SYS_flock if is_readers_lock(call) => return Ok(None),
         _ if matches!(call.op(), Op::Lock { .. }) => return lasts("used a lock"),
         _ => {}

@@ -13,9 +13,10 @@
 
 use crate::Session;
 use crate::order::entries::{self, Hooks, Purpose};
+use crate::order::regions::is_in_region;
+use crate::python;
 use crate::session::Question;
-use crate::threads::{self, Patience};
-use crate::time::{end_of_long_sleep, is_in_region, python};
+use crate::threads::{self, Patience, end_of_long_sleep};
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use regrow_shm::clock;
 use regrow_snapshot::running_time;

@@ -438,7 +438,7 @@ impl Session<'_> {
 
     /// Writes all of `bytes` as if the program had, be `fd` a file or not.
     pub(crate) fn write_for_program(&mut self, fd: RawFd, mut bytes: &[u8]) {
-        if crate::children::pipes::is_copied_to_logs(fd) {
+        if crate::files::pipes::is_copied_to_logs(fd) {
             self.write_logs(bytes);
         }
         while !bytes.is_empty() {

@@ -24,14 +24,14 @@ pub(super) fn system_for(
 /// Comes before each call, and tells the rank which file system it has to sync.
 pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
     let status = match call.place() {
-        Some(place) if crate::script::may_change(call) => {
+        Some(place) if crate::files::may_change(call) => {
             let (directory, path) = (at(place.directory), call.path(place.argument));
             let holder = if path.contains(&b'/') { parent(path) } else { b"." };
             // A link may lead from one to another.
             [holder, path].map(|path| rustix::fs::statat(directory, path, AtFlags::empty()).ok())
         }
         Some(_) => return,
-        None => [call.changed_descriptor().and_then(crate::script::named_file), None],
+        None => [call.changed_descriptor().and_then(crate::files::named_file), None],
     };
     status.into_iter().flatten().for_each(|status| board.note_changed_system(status.st_dev));
 }

@@ -4,13 +4,12 @@
 //! sends the thread on to `route`, as if its instruction had been diverted. See `journal/own-system-calls.md`.
 
 mod cancel;
-pub mod collectors;
 mod sigsys;
 pub mod small_stacks;
 
 pub use sigsys::keep_apart;
 
-use crate::patch::{extent_around, loader_state};
+use crate::loaded::{extent_around, loader_state};
 use libc::*;
 use regrow_snapshot::{dispatch, vdso};
 use regrow_sys::{Syscall, failure, raw, role};

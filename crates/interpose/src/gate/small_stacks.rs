@@ -44,7 +44,7 @@ thread_local! {
 #[inline]
 pub fn elsewhere<T>(action: impl FnOnce() -> T) -> Option<T> {
     if let Some(own) = threads::is_recorded_thread().then(take_own).flatten() {
-        super::collectors::SideStack::ForSystemCalls.note_entry(own, OWN_SIZE);
+        crate::collectors::SideStack::ForSystemCalls.note_entry(own, OWN_SIZE);
         // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
         let result = unsafe { psm::on_stack(own, OWN_SIZE, action) };
         IS_OWN_IN_USE.store(false, SeqCst);

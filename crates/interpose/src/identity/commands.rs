@@ -4,7 +4,7 @@
 
 use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
-use crate::route;
+use crate::reentry;
 use libc::*;
 use regrow_shm::FirstIds;
 use regrow_sys::limits::lift_limits;
@@ -40,7 +40,7 @@ pub fn spare_first_ids() -> Option<Returned> {
 }
 
 pub fn with_real_id(mut call: Syscall) -> Syscall {
-    for at in super::ids::arguments_with_ids(call) {
+    for at in regrow_sys::process::arguments_with_ids(call) {
         call.args[at] =
             ids().and_then(|ids| ids.real(call.int(at))).map_or(call.args[at], |real| real as usize);
     }
@@ -59,7 +59,7 @@ fn translate(call: Syscall) -> Option<Returned> {
     }
     let make = |call| {
         IS_TRANSLATED.set(true);
-        let result = route::make(call);
+        let result = reentry::make(call);
         IS_TRANSLATED.set(false);
         Some(result)
     };

@@ -27,23 +27,23 @@ mod commands;
 pub mod cpus;
 mod executable;
 mod home;
-mod ids;
 mod interfaces;
 mod listing;
 mod procfs;
 pub mod script;
 
+pub use crate::ids::*;
 pub use commands::watch;
-pub use ids::*;
 pub use procfs::{disguise_status, in_own_proc, real_path};
 
 use crate::Session;
+use regrow_sys::process::arguments_with_ids;
 use regrow_sys::{Returned, Syscall};
+use std::sync::atomic::Ordering::Relaxed;
 
 impl Session<'_> {
     /// Call as the process becomes the rank.
     pub(crate) fn learn_identity(&mut self) {
-        crate::gate::small_stacks::make_own();
         self.learn_ids();
         self.learn_home();
         tell_commands();
@@ -86,4 +86,30 @@ pub fn finish(call: Syscall, result: Option<Returned>) -> Option<Returned> {
         libc::SYS_bind => Some(addresses::bind(call, result.unwrap_or_else(|| call.execute()))),
         _ => executable::show_length(call, result),
     }
+}
+
+/// The system calls that take or give the id of a process or a thread.
+pub fn translate(call: Syscall) -> Option<Returned> {
+    match call.number {
+        libc::SYS_getpid => Some(getpid().into()),
+        libc::SYS_gettid => Some(gettid().into()),
+        libc::SYS_getppid => Some(PARENT.load(Relaxed).into()),
+        libc::SYS_kill if call.int(0) == PARENT.load(Relaxed) => signal_parent(call),
+        _ => {
+            let real = with_real_ids(call);
+            arguments_with_ids(call).any(|at| real.int(at) != call.int(at)).then(|| real.execute())
+        }
+    }
+}
+
+/// The id of the first parent may be a stranger's by now.
+fn signal_parent(call: Syscall) -> Option<Returned> {
+    if crate::script::is_lost() && call.int(1) != 0 {
+        crate::script::halt(
+            "it sends a signal to the script that started it, which has no process between a failure and the end of \
+             the program. Use a file instead",
+        );
+    }
+    let parent = rustix::process::getppid()?;
+    Some(call.with(0, parent.as_raw_pid() as usize).execute())
 }

@@ -1,6 +1,6 @@
 //! The rank's first ids in its own view of `/proc`.
 
-use super::ids::{GROUP, PARENT, PID, SESSION, START, gettid, is_thread, meant_thread, shown_tid};
+use crate::ids::{GROUP, PARENT, PID, SESSION, START, gettid, is_thread, meant_thread, shown_tid};
 use crate::threads;
 use libc::{SYS_readlink, SYS_readlinkat};
 use regrow_sys::process::real_pid;

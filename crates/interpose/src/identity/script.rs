@@ -1,26 +1,12 @@
 //! A restored process of the script goes on knowing itself by its first id.
 
-use super::ids::arguments_with_ids;
 use super::procfs::id_in;
-use crate::route;
+use crate::ids::{FIRST, RESTORED};
+use crate::reentry;
+use regrow_sys::process::arguments_with_ids;
 use regrow_sys::process::real_pid;
 use regrow_sys::{Returned, Syscall};
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
-
-static FIRST: AtomicI32 = AtomicI32::new(0);
-/// Zero until it has been restored. Its children have other ids.
-static RESTORED: AtomicI32 = AtomicI32::new(0);
-
-/// Call in the restored process, with what [`shown_pid`] gave before its capture.
-pub fn keep_pid(first: i32) {
-    FIRST.store(first, Relaxed);
-    RESTORED.store(real_pid(), Relaxed);
-}
-
-pub fn shown_pid() -> i32 {
-    let real = real_pid();
-    if real == RESTORED.load(Relaxed) { FIRST.load(Relaxed) } else { real }
-}
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Makes a call that has the first id.
 #[inline(never)]
@@ -46,9 +32,9 @@ pub fn id_of(call: Syscall) -> Option<i32> {
 pub fn make_with_id(call: Syscall, first: i32, real: i32) -> Option<Returned> {
     let Some(place) = call.place() else {
         let at = arguments_with_ids(call).find(|&at| call.int(at) == first)?;
-        return Some(route::make(call.with(at, real as usize)));
+        return Some(reentry::make(call.with(at, real as usize)));
     };
     let (_, rest) = id_in(call.path(place.argument), b"/proc/").filter(|it| it.0 == first)?;
     let path = [format!("/proc/{real}").as_bytes(), rest, b"\0"].concat();
-    Some(route::make(call.with(place.argument, path.as_ptr() as usize)))
+    Some(reentry::make(call.with(place.argument, path.as_ptr() as usize)))
 }

@@ -6,7 +6,6 @@
 use super::{is_outage, is_outage_general, outage_of, wait_out_general, waited_in_vain};
 use crate::files::descriptor_named;
 use crate::files::nfs;
-use crate::script;
 use libc::*;
 use regrow_sys::paths::{show, start_of_last};
 use regrow_sys::process::is_command;
@@ -164,8 +163,8 @@ impl FileCall {
         Some(this)
     }
 
-    /// The call has been made if there is a `result`.
-    pub fn finish(self, result: Option<Returned>) -> Returned {
+    /// The call has been made if there is a `result`. To try it again, it is first shown to `answer`.
+    pub fn finish(self, result: Option<Returned>, answer: fn(Role, Syscall) -> Option<Returned>) -> Returned {
         let call = self.call;
         let mut result = result.or_else(|| nfs::answer_for_others(call)).unwrap_or_else(|| call.execute());
         let is_copy = matches!(call.number, SYS_sendfile | SYS_splice);
@@ -174,7 +173,7 @@ impl FileCall {
             outage_of(result).filter(|&errno| match errno {
                 // That is the pipe's error.
                 Errno::PIPE => !is_copy,
-                Errno::IO if is_exec => !is_cut_short(&crate::unwatched::program_of(call)),
+                Errno::IO if is_exec => !is_cut_short(&crate::files::programs::program_of(call)),
                 _ => true,
             })
         };
@@ -186,13 +185,7 @@ impl FileCall {
             Remedy::Halt => halt_by(&self.role.board(), &self.why_in_doubt(errno)),
             // The checks that come before the call could not see the file either.
             Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
-                let answer = if self.role == Role::Script {
-                    script::route(call)
-                } else {
-                    crate::children::calls::route(call)
-                };
-                let answer = answer.or_else(|| crate::code::before_kernel(call));
-                result = answer.unwrap_or_else(|| call.execute());
+                result = answer(self.role, call).unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)
             }),
         }
@@ -232,7 +225,7 @@ impl FileCall {
     /// Whether an error may be that of a file server, and is the job's concern.
     fn is_served(&self) -> bool {
         let (path, board) = (self.path(), self.role.board());
-        script::is_a_file(&path)
+        crate::files::is_a_file(&path)
             && !path.starts_with(b"/sys/")
             && (self.remedy == Remedy::LookAgain || !self.is_own())
             && !board.is_dismissed()

@@ -11,10 +11,10 @@
 //! A real count cannot be compared with a recorded one. So if one cannot be diverted, none in its library is, and if that is in the
 //! program itself, none at all. See `journal/cycle-counter.md` for why the kernel is not asked to trap them.
 
-use super::library::Library;
 use super::moving::entered;
 use super::sites::{self, Room};
 use super::{Assembler, SKIP_RED_ZONE, UNSKIP_RED_ZONE, map_near, redirect};
+use crate::loaded::Library;
 use libc::Elf64_Phdr;
 use std::arch::naked_asm;
 

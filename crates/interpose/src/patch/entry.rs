@@ -268,7 +268,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
         }
         Routed::StartsChild => {
             // Any other child that shares the memory runs beside its parent, perhaps on a tiny stack.
-            IS_CHILD_DIVERTED.store(crate::children::suspends_parent(*call), Relaxed);
+            IS_CHILD_DIVERTED.store(regrow_sys::process::suspends_parent(*call), Relaxed);
             STARTS_CHILD
         }
     }

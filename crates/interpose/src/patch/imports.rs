@@ -4,7 +4,7 @@
 //! To define those names here would reach every process around the rank too, and take the calls of a plugin that has brought
 //! its own copy of a runtime.
 
-use super::library::{Library, dynamic_entries, find_object};
+use crate::loaded::{Library, dynamic_entries, find_object};
 use crate::order::sharing::{IS_UNORDERED, Role, Sequel, TIMED_CODE, hides_choices, role_of};
 use libc::{Elf64_Phdr, Elf64_Sym, PT_GNU_RELRO, RTLD_DEFAULT, RTLD_NEXT};
 use rustix::mm::{MprotectFlags, mprotect};
@@ -48,7 +48,7 @@ struct Import {
 pub fn wrap_imports() {
     IS_UNORDERED.get_or_init(|| crate::files::is_unrecorded);
     let (mut imports, mut wrapped) = (Vec::new(), Vec::<(Role, usize)>::new());
-    let own = super::extent_around(wrap_imports as *const () as usize);
+    let own = crate::loaded::extent_around(wrap_imports as *const () as usize);
     let mut timed = Vec::new();
     find_object::<()>(|_, base, segments| {
         let (mut found, has_hidden_choices) =

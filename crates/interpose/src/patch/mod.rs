@@ -14,7 +14,6 @@
 mod counters;
 mod entry;
 mod imports;
-mod library;
 mod moving;
 mod programs;
 mod randomness;
@@ -24,10 +23,9 @@ mod symbols;
 
 pub use entry::{entry, entry_keeping_flags};
 pub use imports::wrap_imports;
-pub use library::{extent_around, find_object, is_in_library, loader_state};
 pub use programs::{divert_instructions, follow_loader};
 
-use library::Library;
+use crate::loaded::Library;
 use regrow_snapshot::vdso::FAR_JUMP;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use sites::{JUMP_LEN, SYSCALL_LEN, Site};

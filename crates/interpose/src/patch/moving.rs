@@ -1,8 +1,8 @@
 //! Runs a program's instructions at another address.
 
 use super::Assembler;
-use super::library::Library;
 use super::sites::{Moved, Room};
+use crate::loaded::Library;
 
 /// The places among `rooms`, which are in order, of those into whose midst anything leads that may be a long jump. One from a
 /// function's cold part can.

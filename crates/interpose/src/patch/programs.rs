@@ -1,7 +1,7 @@
 //! Diverts single instructions of the program, and of each library as it is loaded: [`counters`] and [`sums`].
 
-use super::library::{Library, find_object};
 use super::{counters, sums};
+use crate::loaded::{Library, find_object};
 use libc::{Elf64_Ehdr, Elf64_Phdr, MAP_FIXED, PROT_READ, PT_LOAD};
 use regrow_sys::{Returned, Syscall};
 use std::cell::Cell;

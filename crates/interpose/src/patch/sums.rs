@@ -9,10 +9,10 @@
 //!   ...       <------------  jmp back
 //! ```
 
-use super::library::Library;
 use super::moving::entered;
 use super::sites::{self, Moved, Room};
 use super::{Assembler, SKIP_RED_ZONE, UNSKIP_RED_ZONE, map_near, redirect};
+use crate::loaded::Library;
 use crate::order::sums::Site;
 use iced_x86::{Instruction, Register};
 use libc::Elf64_Phdr;

@@ -87,10 +87,10 @@ fn is_stderr(fd: i32) -> bool {
 /// To open a log, make a directory or take a lock leaves every program as it was.
 fn may_make_code(call: Syscall) -> bool {
     !matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_flock | SYS_fcntl | SYS_execve | SYS_execveat)
-        && call
-            .place()
-            .is_none_or(|place| call.open_flags().is_none() && super::is_a_file(call.path(place.argument)))
-        && super::may_change(call)
+        && call.place().is_none_or(|place| {
+            call.open_flags().is_none() && crate::files::is_a_file(call.path(place.argument))
+        })
+        && crate::files::may_change(call)
 }
 
 /// Call as an incarnation begins.

@@ -32,7 +32,7 @@ pub fn take(kind: &str, suffix: &str, pipes: &[RawFd]) -> Taken {
         ..Options::default()
     };
     let cpus = sched_getaffinity(None);
-    let pid = crate::identity::script::shown_pid();
+    let pid = crate::ids::shown_pid();
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
         Ok(Captured::Original { len, .. }) => {
             Taken::Original(rustix::fs::ftruncate(&file, len).ok().map(|()| file))
@@ -42,7 +42,7 @@ pub fn take(kind: &str, suffix: &str, pipes: &[RawFd]) -> Taken {
             // Its descriptor did not come back.
             std::mem::forget(file);
             crate::files::forget_host();
-            crate::identity::script::keep_pid(pid);
+            crate::ids::keep_pid(pid);
             cpus.iter().for_each(keep_cpus);
             super::members::watch();
             Taken::Restored

@@ -42,12 +42,12 @@ pub fn has_forked() -> bool {
 /// Comes before each call.
 pub fn admit(call: Syscall) -> Option<Pass> {
     let is_start = call.op() == Op::Start;
-    if is_start && role::is_in_script() && !crate::children::starts_thread(call) {
+    if is_start && role::is_in_script() && !regrow_sys::process::starts_thread(call) {
         HAS_FORKED.store(true, SeqCst);
     }
     if role::is_open() || !role::is_in_script() {
         return None;
-    } else if crate::children::starts_thread(call) {
+    } else if regrow_sys::process::starts_thread(call) {
         HAS_THREADS.store(true, SeqCst);
     }
     let uses_file = || call.place().is_some() || call.op().takes_descriptor() && !may_wait(call);

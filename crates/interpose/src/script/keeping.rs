@@ -7,8 +7,9 @@ use super::companions::Companions;
 use super::image::{self, REFUSAL};
 use super::sharing::{Command, Named, are_distinct, argument, descriptors, outlets, pipe_at};
 use super::waiting::{CROWDED, IMAGE, OUTDATED, digest};
-use super::{board, family, nameless};
+use super::{board, nameless};
 use crate::Session;
+use crate::family;
 use crate::fence::{self, Fence};
 use crate::files::Found;
 use crate::session::Question;
@@ -31,9 +32,7 @@ const PIPE_CAPACITY: usize = 1 << 20;
 const LOST_PIPE: &str = "it has a pipe to another process";
 const MOVED_ON: &str = "has a script that has acted on a signal or beside the program";
 
-/// Whether the rank has a script that is to go on after it, and whether that has to be restored first. An exit that
-/// gets no session must know.
-static HAS_SCRIPT: AtomicBool = AtomicBool::new(false);
+/// Whether the rank's script has to be restored before it can go on. An exit that gets no session must know.
 static IS_LOST: AtomicBool = AtomicBool::new(false);
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 static IS_AWAITED: AtomicBool = AtomicBool::new(false);
@@ -41,14 +40,6 @@ static IS_AWAITED: AtomicBool = AtomicBool::new(false);
 /// Whether the rank's ancestors have been captured in their waits, and so will report a signal that ends it.
 pub fn is_awaited() -> bool {
     IS_AWAITED.load(Relaxed)
-}
-
-pub fn has_script() -> bool {
-    HAS_SCRIPT.load(Relaxed)
-}
-
-pub fn note_running() {
-    HAS_SCRIPT.store(true, Relaxed);
 }
 
 /// The program has called `MPI_Finalize`. An exit before that fails the job, whatever becomes of the script.
@@ -62,7 +53,7 @@ pub fn is_lost() -> bool {
 }
 
 pub fn awaits_rank() -> bool {
-    HAS_SCRIPT.load(Relaxed) && HAS_FINALIZED.load(Relaxed)
+    family::has_script() && HAS_FINALIZED.load(Relaxed)
 }
 
 /// The rank exits from a signal handler, or while another thread keeps the receipts.

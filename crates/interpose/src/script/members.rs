@@ -4,7 +4,8 @@
 //! child that is now the keeper's is answered from the list.
 
 use super::{board, halt};
-use crate::identity::script::{id_of, make_with_id, shown_pid};
+use crate::identity::script::{id_of, make_with_id};
+use crate::ids::shown_pid;
 use libc::*;
 use regrow_shm::{Life, Member};
 use regrow_sys::limits::lift_limits;

@@ -10,9 +10,7 @@
 //! | after the program | its last lines run again, unless they have raised a fence |
 
 mod alarm;
-mod changes;
 pub mod companions;
-mod family;
 mod fences;
 pub mod ids;
 mod image;
@@ -24,18 +22,13 @@ mod sharing;
 mod tee;
 mod waiting;
 
-pub use crate::unwatched::cannot_be_watched;
-pub use changes::{is_a_file, may_change, named_file};
 pub use fences::before_change;
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
-pub use nameless::is_deleted;
 pub use sharing::output_shared_with_rank;
 pub use tee::{doubt_log, log_for, refusal_for_log, take_over_from_tee};
 pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, withdraw_image};
 
-pub use family::beside;
-
-use crate::safeguards::{self, Actor};
+use crate::safeguards::{self, Actor, Checks};
 use crate::{Outside, lease};
 use libc::*;
 use regrow_shm::{Board, fd};
@@ -46,6 +39,9 @@ use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
 
 const KEPT: RangeInclusive<RawFd> = fd::CODE..=fd::OUTPUTS[1];
+
+pub static CHECKS: Checks =
+    Checks { raise_fences, check_ids: ids::check, note_unwatched: crate::unwatched::before };
 
 /// Watches this process, except while it is the rank.
 pub fn watch() {
@@ -59,11 +55,6 @@ pub fn watch() {
 /// For a process that may yet be the rank, and makes no receipts.
 pub fn await_lease_of_script() {
     lease::await_on(&board());
-}
-
-/// In the rank: whether its script has left a process running beside it.
-pub fn has_detached() -> bool {
-    keeping::has_script() && !family::beside(false).is_empty()
 }
 
 /// Whether an earlier incarnation may have run this part of the script.
@@ -88,12 +79,11 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_kill if call.int(1) != 0 && waiting::ends_lost_child(call) => Some(0),
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
-        _ => safeguards::change(Actor::Unrecorded(Role::Script), call),
+        _ => safeguards::change(Actor::Unrecorded(Role::Script, &CHECKS), call),
     }
 }
 
-/// Comes before each call. A script claims nothing, so whatever another process could notice needs a fence.
-pub fn raise_fences(call: Syscall) {
+fn raise_fences(call: Syscall) {
     waiting::forestall(call);
     companions::before_call(call);
     fences::before_call(call);
@@ -137,7 +127,7 @@ impl Outside {
             crate::files::sync_for_others();
         }
         if is_in_script {
-            keeping::note_running();
+            crate::family::note_running();
             self.script = Script::Running;
         }
     }

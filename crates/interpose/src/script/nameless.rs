@@ -4,10 +4,11 @@
 //! was captured. They are given a stand-in instead, and the job halts if the script uses that.
 //! The same stand-in takes the place of a named file that cannot be found again.
 
-use super::cannot_be_watched;
 use super::halt;
 use super::sharing::{are_distinct, descriptors};
+use crate::files::is_deleted;
 use crate::files::open_descriptors;
+use crate::files::programs::cannot_be_watched;
 use libc::*;
 use regrow_sys::process::{command_name, real_pid};
 use regrow_sys::procfs::{self, flags_and_offset, path_of};
@@ -16,11 +17,6 @@ use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 const STAND_IN: &str = "/memfd:regrow-lost";
-
-/// NFS keeps a deleted file under a hidden name while it is open.
-pub fn is_deleted(status: &rustix::fs::Stat, path: &[u8]) -> bool {
-    status.st_nlink == 0 || regrow_undo::identity::is_hidden(path)
-}
 
 /// One descriptor of something that has no name.
 struct Held {

@@ -89,7 +89,7 @@ pub fn descriptors(pid: u32) -> impl Iterator<Item = RawFd> {
 pub fn describe((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
     let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
     let kind = FileType::from_raw_mode(status.st_mode);
-    let has_name = !super::nameless::is_deleted(&status, &procfs::link(pid, &format!("fd/{fd}")));
+    let has_name = !crate::files::is_deleted(&status, &procfs::link(pid, &format!("fd/{fd}")));
     ((kind.is_file() || kind.is_dir()) && has_name).then(|| flags_and_offset((pid, fd)))?
 }
 

@@ -4,12 +4,13 @@
 //! and from then on also writes what it prints to the same files, as it would to any of its own.
 //! A process above it that has the pipe too, as in `/usr/bin/time program | tee log`, does likewise, and goes first.
 
+use super::board;
 use super::sharing::descriptors;
-use super::{board, family};
 use crate::Session;
 use crate::children::pipes;
+use crate::family;
 use crate::files::replace_descriptor;
-use crate::route::make;
+use crate::reentry::make;
 use crate::threads::{self, Patience};
 use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write};
 use regrow_shm::{clock, fd};

@@ -3,7 +3,8 @@
 
 use super::image::{self, Taken};
 use super::sharing::{descriptors, outlets};
-use super::{board, companions, family, members};
+use super::{board, companions, members};
+use crate::family;
 use crate::fence::{self, Fence};
 use crate::files::ProcessLocks;
 use libc::*;
@@ -181,7 +182,7 @@ fn reaches_outside(call: Syscall) -> bool {
 fn has_effect(call: Syscall) -> bool {
     matches!(call.op(), Op::Start | Op::Exec(_) | Op::Exit)
         || matches!(call.stream_written(), Some(1 | 2))
-        || super::changes::may_change(call)
+        || crate::files::may_change(call)
 }
 
 /// For the sake of `trap ... EXIT`, bash gives one handler to all the signals that would end it.

@@ -2,9 +2,10 @@
 //! would take it for one on its own.
 
 use super::readings::Source;
-use super::waits::{attempt, note_sleep};
+use super::waits::attempt;
 use super::{UPTIMES, machine_clock, places, second_threads, source_of, timeline, timespec, unrecorded};
 use crate::threads;
+use crate::threads::note_sleep;
 use regrow_snapshot::{Attempt, running_time};
 use regrow_sys::{Returned, Syscall, failure};
 use rustix::fs::{Mode, OFlags};

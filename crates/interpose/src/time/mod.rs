@@ -11,7 +11,6 @@ pub mod counter;
 mod deadlines;
 mod others;
 mod places;
-pub mod python;
 mod readings;
 mod second_threads;
 mod teams;
@@ -24,16 +23,16 @@ pub use children::Used;
 pub use deadlines::wait;
 pub use places::note_thread;
 pub use readings::Clocks;
-pub use teams::is_in_region;
 pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
-pub use waits::{end_of_long_sleep, wait_through_checkpoints};
+pub use waits::wait_through_checkpoints;
 
 use crate::files::trail;
 use crate::files::turns::{self, Step};
+use crate::python;
 use crate::session::Question;
 use crate::threads::{self, Patience};
-use crate::{Session, identity};
+use crate::{Session, ids};
 use places::Place;
 use readings::Source;
 use regrow_sys::process::real_pid;
@@ -109,10 +108,10 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
         libc::CLOCK_THREAD_CPUTIME_ID => Some((Source::Thread, Duration::ZERO)),
         // Such an id is the complement of a pid or a tid, followed by three bits that say what is measured.
         ..0 if role::is_rank() => match (!(clock >> 3), clock & 7) {
-            (pid, OF_PROCESS) if [0, identity::getpid(), real_pid()].contains(&pid) => {
+            (pid, OF_PROCESS) if [0, ids::getpid(), real_pid()].contains(&pid) => {
                 Some((Source::Process, Duration::ZERO))
             }
-            (tid, OF_THREAD) if identity::is_own_thread(tid) => Some((Source::Thread, Duration::ZERO)),
+            (tid, OF_THREAD) if ids::is_own_thread(tid) => Some((Source::Thread, Duration::ZERO)),
             _ => None,
         },
         _ => None,

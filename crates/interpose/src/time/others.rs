@@ -1,7 +1,7 @@
 //! Clocks that are not the caller's own, such as the processor time of another thread.
 
 use super::{if_recorded, timespec};
-use crate::identity;
+use crate::ids;
 use crate::session::Question;
 use regrow_snapshot::revived;
 use regrow_sys::{Returned, Syscall};
@@ -33,10 +33,10 @@ pub fn read(call: Syscall) -> Returned {
 fn measure(call: Syscall) -> (Returned, Option<i32>, Duration) {
     // Such an id is the complement of the tid, followed by three bits that say what is measured.
     let clock = call.int(0);
-    let thread = (clock < 0 && clock & 4 != 0).then(|| identity::meant_thread(!(clock >> 3)));
+    let thread = (clock < 0 && clock & 4 != 0).then(|| ids::meant_thread(!(clock >> 3)));
     let earlier = Duration::from_nanos(thread.map_or(0, |tid| revived::earlier_times(tid)[0]));
     let mut now = [0u64; 2];
     let call = call.with(1, now.as_mut_ptr() as usize);
-    let result = identity::translate_thread(call).unwrap_or_else(|| call.execute());
+    let result = ids::translate_thread(call).unwrap_or_else(|| call.execute());
     (result, thread.map(revived::first_tid), earlier + Duration::new(now[0], now[1] as u32))
 }

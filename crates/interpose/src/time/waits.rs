@@ -2,29 +2,12 @@
 //! not notice. So they are made again, for the time that is left.
 
 use super::{timespec, timeval};
+use crate::threads::note_sleep;
 use libc::*;
 use regrow_snapshot::{Attempt, running_time};
 use regrow_sys::{Returned, Syscall, failure};
 use rustix::time::Timespec;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-
-/// A thread that polls for another's work sleeps for less than this, as a rule.
-const LONG_SLEEP: Duration = Duration::from_millis(500);
-/// In milliseconds.
-static END_OF_LONG_SLEEP: AtomicU64 = AtomicU64::new(0);
-
-/// The [`running_time`] at which the main thread's latest long sleep ends.
-pub fn end_of_long_sleep() -> Duration {
-    Duration::from_millis(END_OF_LONG_SLEEP.load(Relaxed))
-}
-
-pub(super) fn note_sleep(call: Syscall, length: Duration) {
-    let is_sleep = matches!(call.number, SYS_nanosleep | SYS_clock_nanosleep);
-    if is_sleep && length >= LONG_SLEEP && crate::threads::is_recorded_thread() {
-        END_OF_LONG_SLEEP.store(running_time().saturating_add(length).as_millis() as u64, Relaxed);
-    }
-}
 
 /// How a call is told how long it may last, and in which argument.
 #[derive(Clone, Copy)]

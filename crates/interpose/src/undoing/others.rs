@@ -2,8 +2,8 @@
 //! No cut passes while a rank waits for one of them, since an archive could not bring it back.
 
 use super::{calls, complaint, with_recorder};
+use crate::files::programs::program_of;
 use crate::outage::patiently;
-use crate::unwatched::program_of;
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::paths::{file_name, show};
@@ -66,7 +66,7 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) {
     if board.is_dismissed() {
         // No resume brings this process back, and nothing tells its own work from what a rank will ask for again.
         // It is not ended by an error, since the job and its directory may be long gone.
-        if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call) {
+        if NOTED_CUT.load(Relaxed) != cut && crate::files::may_change(call) {
             let what =
                 format!("`{}`, which a rank had left running as it exited, changed files", command_name());
             if with_recorder(&mut None, board, cut, &|recorder| recorder.before_unseen(what.clone())).is_ok()

@@ -3,9 +3,9 @@
 //! That leaves out what does no harm twice: looking up a name, asking about the queue or the job itself, and calling a
 //! socket at which the job listens or nobody does.
 
-use crate::datagrams::{address, destination};
-use crate::network::is_server;
 use libc::*;
+use regrow_sys::sockets::is_server;
+use regrow_sys::sockets::{address, destination};
 use regrow_sys::{Syscall, role};
 use regrow_undo::UndoRecorder;
 use rustix::io::{Errno, Result};

@@ -6,7 +6,7 @@
 use super::paths::{in_kernel, is_kernels};
 use super::tracee::{Descriptor, PAGE, Tracee};
 use crate::files::trail;
-use crate::route::{self, make};
+use crate::route::make;
 use crate::undoing::redirects::require_same_file;
 use Argument::*;
 use libc::*;
@@ -300,7 +300,7 @@ pub fn judge(
         | SYS_seccomp
         | SYS_landlock_restrict_self => None,
         SYS_ptrace | SYS_execveat | SYS_getdents => None,
-        number => pass_if((0..NUMBERS as i64).contains(&number) && !route::is_unseen(call)),
+        number => pass_if((0..NUMBERS as i64).contains(&number) && !crate::files::segments::is_unseen(call)),
     }
 }
 
@@ -347,7 +347,7 @@ fn judge_path(
             Some(flags) if is_through_file => (flags & (O_CREAT | O_TRUNC) == 0).then_some(Verdict::Pass),
             Some(_) if named.is_none() => mirror.pass_behind_fence(board),
             Some(_) => Some(Verdict::Pass),
-            None => (!crate::script::may_change(mirror.call)).then_some(Verdict::Pass),
+            None => (!crate::files::may_change(mirror.call)).then_some(Verdict::Pass),
         };
     }
     let Some(flags) = flags else {
@@ -396,8 +396,9 @@ fn judge_exec(board: &Board<BorrowedFd>, tracee: Tracee, call: Syscall) -> Optio
     crate::files::inventory::before_call(board, mirror.call);
     let addresses = (0..)
         .map_while(|it| tracee.words(call.args[2] + it * size_of::<usize>(), 1)?.pop().filter(|&it| it != 0));
-    let has_library =
-        |it: Vec<u8>| it.strip_prefix(b"LD_PRELOAD=").is_some_and(|it| crate::code::library_in(it).is_some());
+    let has_library = |it: Vec<u8>| {
+        it.strip_prefix(b"LD_PRELOAD=").is_some_and(|it| crate::files::programs::library_in(it).is_some())
+    };
     let is_runnable = rustix::fs::access(program, rustix::fs::Access::EXEC_OK).is_ok();
     let loads_library = is_runnable
         && !ignores_preload(program)

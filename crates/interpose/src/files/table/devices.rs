@@ -4,7 +4,7 @@
 //! A file system is known again by where it is mounted. The first receipt that has its number says so too.
 
 use crate::files::claims::{Key, key};
-use crate::route::renumbering::publish;
+use crate::files::renumbering::publish;
 use libc::makedev;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::mounts::{self, Mount};

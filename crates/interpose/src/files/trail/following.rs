@@ -3,17 +3,17 @@
 use super::step::{Answer, Kind, Stamp, Step, glance, source, stamp};
 use super::tape::{Deed, Former, NAP, Tape, Word};
 use super::{descent, present};
-use crate::children::starts_thread;
 use crate::files::location::{Location, refresh};
 use crate::files::reopen;
 use crate::lease;
 use crate::loan::own_family;
-use crate::route::make;
+use crate::reentry::make;
 use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;
 use regrow_sys::process::sleep;
+use regrow_sys::process::starts_thread;
 use regrow_sys::procfs::path_of;
 use regrow_sys::{Op, Returned, Role, Syscall, at, borrow, role};
 use rustix::fs::{AtFlags, CWD, OFlags};
@@ -96,10 +96,11 @@ pub fn follow_reading(clock: c_int, now: Duration) -> Duration {
 pub fn follow_libraries() {
     in_trail(|tape, family| {
         descent::set(tape.handed_descent());
-        crate::patch::find_object(|path, _, _| {
+        crate::loaded::find_object(|path, _, _| {
             let name = [path, b"\0"].concat();
             let call = Syscall { number: SYS_execve, args: [name.as_ptr() as usize, 0, 0, 0, 0, 0] };
-            let step = (path.contains(&b'/') && !crate::code::is_regrows(path)).then(|| Step::of(call, || 0));
+            let step = (path.contains(&b'/') && !crate::files::programs::is_regrows(path))
+                .then(|| Step::of(call, || 0));
             step.flatten().inspect(|step| _ = take(tape, step, family));
             None::<()>
         })

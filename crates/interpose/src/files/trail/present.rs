@@ -47,7 +47,9 @@ pub fn asks_the_time_or_after_others(call: Syscall, is_own: impl Fn(i32) -> bool
         SYS_time | SYS_gettimeofday | SYS_adjtimex | SYS_clock_adjtime => true,
         // Zero would be its group.
         SYS_kill => !is_own(call.int(0)),
-        _ => crate::identity::arguments_with_ids(call).any(|at| call.int(at) != 0 && !is_own(call.int(at))),
+        _ => {
+            regrow_sys::process::arguments_with_ids(call).any(|at| call.int(at) != 0 && !is_own(call.int(at)))
+        }
     }
 }
 

@@ -67,7 +67,7 @@ pub fn device_of(status: &Statx) -> u64 {
 
 /// As in a rank, what the operating system has is not followed. It differs between computers, and no job changes it.
 fn is_followed(path: &[u8]) -> bool {
-    crate::script::is_a_file(path)
+    crate::files::is_a_file(path)
         && !is_in_system(path)
         && !is_within(path, &[b"/proc", b"/sys", b"/run/systemd", b"/var/cache", b"/sbin", b"/usr/sbin"])
 }
@@ -91,7 +91,7 @@ fn leads_to_followed(call: Syscall, place: Place) -> bool {
 /// Such a file is known by its length and time when it is copied.
 fn is_systems_file(fd: RawFd) -> bool {
     let path = path_of(fd);
-    is_in_system(&path) && crate::script::is_a_file(&path)
+    is_in_system(&path) && crate::files::is_a_file(&path)
 }
 
 /// That from which the call copies.

@@ -11,8 +11,9 @@
 
 use crate::fence::{self, Fence};
 use crate::files::trail;
+use crate::files::{may_change, named_file};
 use crate::outage::patiently;
-use crate::script::{await_lease_of_script, board, halt, may_change, named_file};
+use crate::script::{await_lease_of_script, board, halt};
 use libc::*;
 use regrow_shm::{Board, fd, is_plain_output};
 use regrow_sys::limits::lift_limits;

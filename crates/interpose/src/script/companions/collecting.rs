@@ -6,11 +6,12 @@
 use super::resting::RESTING;
 use super::{Holders, Kept, Pipe};
 use crate::Session;
+use crate::family;
 use crate::fence;
 use crate::files::{Found, locks_shown_by};
 use crate::script::image::{self, REFUSAL};
 use crate::script::sharing::{are_distinct, describe, descriptors, pipe_at};
-use crate::script::{board, family, joining, members, nameless};
+use crate::script::{board, joining, members};
 use regrow_shm::{Life, MOST_MEMBERS, Member, clock, fd};
 use regrow_sys::process::{real_pid, sleep};
 use regrow_sys::procfs::{self, flags_and_offset};
@@ -310,7 +311,7 @@ impl Session<'_> {
             let Some((flags, offset)) = describe(at) else {
                 let status = rustix::fs::stat(&link).map_err(|_| unsettled())?;
                 let is_input = board().input() == Some([status.st_dev, status.st_ino]);
-                if is_input || nameless::is_deleted(&status, &path) || path.starts_with(b"anon_inode:") {
+                if is_input || crate::files::is_deleted(&status, &path) || path.starts_with(b"anon_inode:") {
                     return Err(lasting(pid, "has the job's stdin, or a file that has no name"));
                 }
                 continue;

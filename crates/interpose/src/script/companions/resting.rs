@@ -3,9 +3,10 @@
 //!
 //! These waits are made of naps, between which it looks at the board. Signals are blocked meanwhile, and looked for too.
 
+use crate::family;
 use crate::script::image::{self, Taken};
 use crate::script::waiting::{NAPS, lengthen};
-use crate::script::{board, family, joining, members, sharing};
+use crate::script::{board, joining, members, sharing};
 use libc::*;
 use regrow_snapshot::running_time;
 use regrow_sys::limits::lift_limits;

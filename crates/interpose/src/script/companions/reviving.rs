@@ -3,10 +3,11 @@
 use super::collecting::stamp_at;
 use super::{Holders, Kept};
 use crate::Session;
+use crate::family;
 use crate::fence;
 use crate::files::{open_descriptors, replace_descriptor};
 use crate::script::sharing::{Command, argument};
-use crate::script::{board, family, image, members};
+use crate::script::{board, image, members};
 use regrow_shm::{Life, Member, clock, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;

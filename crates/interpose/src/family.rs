@@ -1,13 +1,18 @@
 //! Which processes are above the rank, and which beside it.
 
-use super::board;
 use regrow_sys::process::real_pid;
-use regrow_sys::procfs;
+use regrow_sys::{Role, procfs};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+/// Whether the rank has a script that is to go on after it. An exit that gets no session must know.
+static HAS_SCRIPT: AtomicBool = AtomicBool::new(false);
+/// How many children have not been waited for. Any thread may ask, without a lock.
+pub static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 
 /// From its parent to the process that the daemon started. Empty if it does not descend from that.
 pub fn ancestors(pid: u32) -> Vec<u32> {
     let line: Vec<u32> = procfs::lineage(pid).collect();
-    let first = line.iter().position(|&pid| Some(pid) == board().first_process());
+    let first = line.iter().position(|&pid| Some(pid) == Role::Script.board().first_process());
     line[1..=first.unwrap_or(0)].to_vec()
 }
 
@@ -22,9 +27,9 @@ pub fn beside(with_children: bool) -> Vec<u32> {
         rustix::fs::stat(format!("/proc/{pid}/{name}")).ok().map(|status| status.st_ino)
     };
     let (above, own_board) = (line(rank), board_of(rank));
-    let groups = [procfs::group(rank), board().first_process().and_then(procfs::group)];
+    let groups = [procfs::group(rank), Role::Script.board().first_process().and_then(procfs::group)];
     let pids = procfs::list("/proc");
-    let keeper = board().keeper();
+    let keeper = Role::Script.board().keeper();
     pids.filter(|&pid| !above.contains(&pid) && Some(pid) != keeper)
         .filter(|&pid| {
             procfs::group(pid).is_some_and(|it| groups.contains(&Some(it)))
@@ -41,4 +46,17 @@ pub fn observes(pid: u32, rank: u32) -> bool {
     let has_counter = |fd| procfs::link(pid, &format!("fd/{fd}")) == b"anon_inode:[perf_event]";
     String::from_utf8_lossy(&procfs::read(rank, "status")).contains(&tracer)
         || procfs::list(&format!("/proc/{pid}/fd")).any(has_counter)
+}
+
+pub fn has_script() -> bool {
+    HAS_SCRIPT.load(Relaxed)
+}
+
+pub fn note_running() {
+    HAS_SCRIPT.store(true, Relaxed);
+}
+
+/// In the rank: whether its script has left a process running beside it.
+pub fn has_detached() -> bool {
+    has_script() && !beside(false).is_empty()
 }

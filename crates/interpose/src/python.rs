@@ -2,9 +2,10 @@
 //!
 //! It also gives up Python's global lock for a thread that waits in replay for its turn.
 //!
-//! The readings cannot be told by their [`places`](super::places), since the interpreter reads a clock from the same one for all its code.
+//! The readings cannot be told by their [`places`](crate::time), since the interpreter reads a clock from the same one for all its code.
 
-use crate::patch::extent_around;
+use crate::loaded::extent_around;
+use regrow_sys::paths::file_name;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -58,7 +59,7 @@ pub fn find() {
             string_type: symbol(c"PyUnicode_Type")?,
         })
     };
-    crate::is_interpreter().then(python).flatten().map(|python| PYTHON.set(python));
+    is_interpreter().then(python).flatten().map(|python| PYTHON.set(python));
 }
 
 /// Python reads a clock without its global lock only to wait for that or another lock.
@@ -136,4 +137,17 @@ impl Python {
         // SAFETY: an object begins with its count and its type, and this thread has the lock.
         unsafe { (*object)[1] == self.string_type && (self.compare)(object, text.as_ptr()) == 0 }
     }
+}
+
+/// These load MPI only when the script asks for it.
+pub const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
+
+/// It is asked as the process starts, since a restored one may run the `regrow` command as far as the kernel knows.
+pub fn is_interpreter() -> bool {
+    static IS_INTERPRETER: OnceLock<bool> = OnceLock::new();
+    *IS_INTERPRETER.get_or_init(|| {
+        let path = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).unwrap_or_default();
+        let name = file_name(path.as_bytes());
+        INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
+    })
 }

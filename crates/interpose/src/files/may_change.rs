@@ -1,7 +1,7 @@
 //! Tells whether a call may make a [change](regrow_sys::changes) that another process can notice.
 
+use crate::files::programs::cannot_be_watched;
 use crate::outage::others::look_before;
-use crate::unwatched::cannot_be_watched;
 use libc::*;
 use regrow_sys::procfs::path_of;
 use regrow_sys::{Op, Syscall, borrow};

@@ -8,7 +8,7 @@ use crate::session::Question;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::process::real_pid;
-use regrow_sys::{Returned, Syscall, raw};
+use regrow_sys::{Op, Returned, Syscall, raw};
 use std::collections::BTreeMap;
 
 /// The ids that nobody can have been told, and whether each has been attached.
@@ -28,7 +28,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
     let is_making = call.number == SYS_shmget && call.int(0) == IPC_PRIVATE;
     (is_making || call.number == SYS_shmat && is_private(call.int(0))).then_some(())?;
     threads::enter(Patience::Endless, |session| {
-        let untold = &mut session.outside.children.untold_segments;
+        let untold = &mut session.outside.files.untold_segments;
         if !is_making {
             *untold.get_mut(&call.int(0))? = true;
             return Some(call.execute());
@@ -60,9 +60,14 @@ impl Session<'_> {
 
     /// Comes before the rank can tell another process anything.
     pub(crate) fn disclose_segments(&mut self) {
-        let untold = std::mem::take(&mut self.outside.children.untold_segments);
+        let untold = std::mem::take(&mut self.outside.files.untold_segments);
         if untold.into_iter().any(|(id, is_attached)| is_attached && is_private(id)) {
             self.use_only_once(SYS_shmat, regrow_sys::table::SHARED_MEMORY);
         }
     }
+}
+
+/// Whether the call reaches something that others share, in a way that nothing here can follow.
+pub fn is_unseen(call: Syscall) -> bool {
+    matches!(call.op(), Op::Ipc(_) | Op::Refused(_)) && !(call.number == SYS_shmat && is_private(call.int(0)))
 }

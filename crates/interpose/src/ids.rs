@@ -9,20 +9,19 @@ use crate::threads;
 use regrow_shm::FirstIds;
 use regrow_snapshot::owners::present_tid;
 use regrow_snapshot::revived::{self, first_tid, real_tid};
-use regrow_sys::process::{real_pid, thread_id};
+use regrow_sys::process::{arguments_with_ids, real_pid, thread_id};
 use regrow_sys::{Returned, Syscall, raw, role};
-use std::ops::Range;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
-pub(super) static PID: AtomicI32 = AtomicI32::new(0);
-pub(super) static PARENT: AtomicI32 = AtomicI32::new(0);
-pub(super) static GROUP: AtomicI32 = AtomicI32::new(0);
-pub(super) static SESSION: AtomicI32 = AtomicI32::new(0);
+pub static PID: AtomicI32 = AtomicI32::new(0);
+pub static PARENT: AtomicI32 = AtomicI32::new(0);
+pub static GROUP: AtomicI32 = AtomicI32::new(0);
+pub static SESSION: AtomicI32 = AtomicI32::new(0);
 /// When the first incarnation started, in ticks since its machine did.
-pub(super) static START: AtomicU64 = AtomicU64::new(0);
+pub static START: AtomicU64 = AtomicU64::new(0);
 
 impl Session<'_> {
-    pub(super) fn learn_ids(&mut self) {
+    pub fn learn_ids(&mut self) {
         let (pid, parent, [group, session], start) =
             self.remember(Question::about(libc::SYS_getpid, 0), |_| {
                 (
@@ -111,7 +110,7 @@ pub fn translate_group(call: Syscall) -> Option<Returned> {
 
 #[unsafe(no_mangle)]
 pub extern "C" fn getpid() -> libc::pid_t {
-    if role::is_rank() { PID.load(Relaxed) } else { super::script::shown_pid() }
+    if role::is_rank() { PID.load(Relaxed) } else { shown_pid() }
 }
 
 #[unsafe(no_mangle)]
@@ -120,11 +119,11 @@ pub extern "C" fn gettid() -> libc::pid_t {
     if role::is_rank() { shown_tid(tid) } else { tid }
 }
 
-pub(super) fn shown_tid(real: i32) -> i32 {
+pub fn shown_tid(real: i32) -> i32 {
     swap_main(first_tid(real))
 }
 
-pub(super) fn first_ids() -> FirstIds {
+pub fn first_ids() -> FirstIds {
     /// So many fit on the board.
     const MOST: usize = 2000;
     let tids = [real_pid()].into_iter().chain(revived::tids().filter(|&tid| tid != real_pid()));
@@ -132,12 +131,12 @@ pub(super) fn first_ids() -> FirstIds {
     FirstIds { start: START.load(Relaxed), pairs: pairs.take(MOST).collect() }
 }
 
-pub(super) fn is_thread(tid: i32) -> bool {
+pub fn is_thread(tid: i32) -> bool {
     raw(libc::SYS_tgkill, [real_pid() as usize, tid as usize, 0, 0]) == 0
 }
 
 /// The `fcntl` that says who gets a descriptor's signals.
-pub(super) fn set_owner(call: Syscall) -> Option<Returned> {
+pub fn set_owner(call: Syscall) -> Option<Returned> {
     const F_SETOWN_EX: i32 = 15;
     match call.int(1) {
         libc::F_SETOWN if role::is_rank() => Some(call.with(2, meant_thread(call.int(2)) as usize).execute()),
@@ -168,41 +167,6 @@ pub fn meant_thread(id: i32) -> i32 {
     }
 }
 
-/// Which arguments of a call are ids of processes or threads.
-pub fn arguments_with_ids(call: Syscall) -> Range<usize> {
-    use libc::*;
-    #[allow(non_upper_case_globals, reason = "the kernel's names")]
-    match call.number {
-        SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_kcmp => 0..2,
-        SYS_getpriority | SYS_setpriority if call.int(0) == PRIO_PROCESS as i32 => 1..2,
-        SYS_ioprio_get | SYS_ioprio_set if call.int(0) == 1 => 1..2,
-        SYS_perf_event_open => 1..2,
-        SYS_kill
-        | SYS_tkill
-        | SYS_rt_sigqueueinfo
-        | SYS_prlimit64
-        | SYS_getpgid
-        | SYS_getsid
-        | SYS_setpgid
-        | SYS_pidfd_open
-        | SYS_sched_getaffinity
-        | SYS_sched_setaffinity
-        | SYS_sched_getparam
-        | SYS_sched_setparam
-        | SYS_sched_getscheduler
-        | SYS_sched_setscheduler
-        | SYS_sched_getattr
-        | SYS_sched_setattr
-        | SYS_sched_rr_get_interval
-        | SYS_get_robust_list
-        | SYS_move_pages
-        | SYS_migrate_pages
-        | SYS_process_vm_readv
-        | SYS_process_vm_writev => 0..1,
-        _ => 0..0,
-    }
-}
-
 /// The same call by the rank, with the ids that the kernel knows.
 pub fn with_real_ids(mut call: Syscall) -> Syscall {
     use libc::*;
@@ -227,35 +191,9 @@ pub fn with_real_ids(mut call: Syscall) -> Syscall {
     call
 }
 
-/// The system calls that take or give the id of a process or a thread.
-pub fn translate(call: Syscall) -> Option<Returned> {
-    match call.number {
-        libc::SYS_getpid => Some(getpid().into()),
-        libc::SYS_gettid => Some(gettid().into()),
-        libc::SYS_getppid => Some(PARENT.load(Relaxed).into()),
-        libc::SYS_kill if call.int(0) == PARENT.load(Relaxed) => signal_parent(call),
-        _ => {
-            let real = with_real_ids(call);
-            arguments_with_ids(call).any(|at| real.int(at) != call.int(at)).then(|| real.execute())
-        }
-    }
-}
-
 /// Whether the caller has this id, or had it before a restore. Zero stands for the caller.
 pub fn is_own_thread(tid: i32) -> bool {
     tid == 0 || meant_thread(tid) == thread_id()
-}
-
-/// The id of the first parent may be a stranger's by now.
-fn signal_parent(call: Syscall) -> Option<Returned> {
-    if crate::script::is_lost() && call.int(1) != 0 {
-        crate::script::halt(
-            "it sends a signal to the script that started it, which has no process between a failure and the end of \
-             the program. Use a file instead",
-        );
-    }
-    let parent = rustix::process::getppid()?;
-    Some(call.with(0, parent.as_raw_pid() as usize).execute())
 }
 
 /// A tid from before a restore lives on in the id of a thread's CPU clock, and in the C library's timers.
@@ -287,4 +225,20 @@ pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
         call = call.with(1, std::ptr::from_ref(event) as usize);
     }
     (clock.is_some() || event.is_some()).then(|| call.execute())
+}
+
+/// The first id of a process of the script.
+pub static FIRST: AtomicI32 = AtomicI32::new(0);
+/// Zero until it has been restored. Its children have other ids.
+pub static RESTORED: AtomicI32 = AtomicI32::new(0);
+
+/// Call in the restored process, with what [`shown_pid`] gave before its capture.
+pub fn keep_pid(first: i32) {
+    FIRST.store(first, Relaxed);
+    RESTORED.store(real_pid(), Relaxed);
+}
+
+pub fn shown_pid() -> i32 {
+    let real = real_pid();
+    if real == RESTORED.load(Relaxed) { FIRST.load(Relaxed) } else { real }
 }
