@@ -6,7 +6,7 @@ use crate::processes::{self, leave, me, take_turns, with_world};
 use crate::program::{Action, Memory};
 use crate::recorder::Receipts;
 use crate::scenario::Scenario;
-use crate::world::{Fault, Incarnation, Step};
+use crate::world::{Fault, Incarnation, LEASE, Step};
 use crate::{arena, trap};
 use libc::*;
 use regrow_interpose::{Entrance, Outside, Patience, Session, Sleep};
@@ -64,6 +64,13 @@ impl Kernel for LeasedModel {
         token: &mut u64,
         _: &mut bool,
     ) -> Option<Returned> {
+        let rank = incarnation().rank;
+        let frozen = with_world(|world| {
+            let pid = world.overtaker.take_if(|&mut pid| world.incarnations[pid].rank == rank)?;
+            world.incarnations[pid].wakes = world.now();
+            Some(world.now())
+        });
+        frozen.into_iter().for_each(|now| sleep_until(now + 10 * CALL));
         tell_daemon("looks at its lease");
         (regrow_shm::clock() < end).then(|| {
             (*token, _) = (0, IS_LEASED.set(true));
@@ -216,7 +223,8 @@ fn step() -> (usize, Option<Fault>) {
         world.steps.push(Step { is_leased: IS_LEASED.take(), ..Step::default() });
         (world.steps.len() - 1, world.faults.get(&(world.steps.len() - 1)).copied())
     });
-    let Some(fault @ (Fault::Kill | Fault::Lose | Fault::Pause | Fault::Freeze)) = fault else {
+    let Some(fault @ (Fault::Kill | Fault::Lose | Fault::Pause | Fault::Freeze | Fault::Overtake)) = fault
+    else {
         return (index, fault);
     };
     trace(format_args!("{fault:?} STRIKES"));
@@ -228,6 +236,10 @@ fn step() -> (usize, Option<Fault>) {
             _ => world.replace(me(), fault != Fault::Kill),
         }
         world.model.show_state(me(), if fault == Fault::Pause { 'T' } else { 'D' });
+        if fault == Fault::Overtake {
+            world.overtaker = Some(me());
+            return world.now() + 3 * LEASE;
+        }
         world.now().max(world.ranks[rank].lease) + Duration::from_micros(world.rng.u64(..30_000))
     });
     if matches!(fault, Fault::Kill | Fault::Lose) {
@@ -276,7 +288,7 @@ pub fn answer(call: Syscall) -> Returned {
 fn on_files(call: Syscall) -> Returned {
     let (index, fault) = step();
     let mut result = with_world(|world| {
-        let is_frozen = world.faults.get(&index) == Some(&Fault::Freeze);
+        let is_frozen = matches!(world.faults.get(&index), Some(Fault::Freeze | Fault::Overtake));
         if world.is_replaced(me()) && !is_frozen && world.model.changes_results(me(), call) {
             world.breakdown = Some("a rank has changed a file after it was replaced".into());
         }

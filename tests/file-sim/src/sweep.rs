@@ -76,6 +76,7 @@ fn faults_for(scenario: &Scenario, steps: &[Step]) -> impl Iterator<Item = (usiz
             (Fault::Lose, step.is_change && is_shared),
             (Fault::Pause, step.is_change && !step.is_leased),
             (Fault::Freeze, step.is_change && step.is_leased),
+            (Fault::Overtake, step.is_change && step.is_leased),
             (Fault::Refuse, step.asks_server),
             (Fault::Mislead, step.asks_server && step.is_change),
         ];

@@ -23,6 +23,8 @@ pub enum Fault {
     Pause,
     /// The same within a call, which lands when it wakes.
     Freeze,
+    /// The same, where it wakes just as its successor is about to make a change.
+    Overtake,
     /// The file server gives an error for a call that it has not made.
     Refuse,
     /// It gives one for a call that it has made.
@@ -89,6 +91,8 @@ pub struct World {
     pub steps: Vec<Step>,
     /// Where the job ended. No fault strikes after that.
     pub last_step: usize,
+    /// A process that is to [overtake](Fault::Overtake).
+    pub overtaker: Option<Pid>,
     pub faults: BTreeMap<usize, Fault>,
     /// The machines that have been lost, and when.
     pub lost: Vec<(Machine, Duration)>,
@@ -119,6 +123,7 @@ impl World {
             chosen: None,
             steps: Vec::new(),
             last_step: usize::MAX,
+            overtaker: None,
             faults: faults.iter().copied().collect(),
             lost: Vec::new(),
             machines,

@@ -43,6 +43,11 @@ fn a_truncation_of_a_missing_file_is_not_given_a_servers_error() {
 }
 
 #[test]
+fn a_frozen_call_may_land_just_before_its_successors() {
+    sweep("0 40 --only overtake");
+}
+
+#[test]
 fn a_seed_and_its_faults_decide_every_step() {
     let trace = || {
         let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_regrow-file-sim"));

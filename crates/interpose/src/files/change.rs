@@ -22,7 +22,7 @@ use regrow_sys::limits::repeat_signal;
 use regrow_sys::paths::show;
 use regrow_sys::process::sleep;
 use regrow_sys::procfs::proc_path;
-use regrow_sys::{Edited, Op, Returned, Syscall, Target, at};
+use regrow_sys::{Edited, Op, Returned, Syscall, Target, at, failure};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -207,7 +207,15 @@ impl Session<'_> {
             crate::outage::outage_of(result)
                 .filter(|&errno| is_on_server && errno != rustix::io::Errno::STALE)
         };
-        let made = make(self, in_doubt);
+        let mut made = make(self, in_doubt);
+        // A frozen predecessor's call may have landed between the judgement and this one.
+        if in_doubt
+            && [EEXIST, ENOENT].map(failure).contains(&made.0)
+            && self.outside.files.has_call_in_flight(claims)
+        {
+            self.claim(Stage::Doubted, claims.to_vec(), None);
+            made = make(self, true);
+        }
         if outage(made.0).is_none() {
             return made;
         }
