@@ -48,6 +48,11 @@ fn a_frozen_call_may_land_just_before_its_successors() {
 }
 
 #[test]
+fn two_ranks_that_fail_with_equal_lines_append_each_once() {
+    sweep("3114 --only pause --then lose --within 12");
+}
+
+#[test]
 fn a_seed_and_its_faults_decide_every_step() {
     let trace = || {
         let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_regrow-file-sim"));

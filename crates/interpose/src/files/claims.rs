@@ -733,7 +733,13 @@ impl Session<'_> {
                 sleep(Duration::from_millis(20));
                 parts = self.in_job_directory(|log| log.parts());
             };
-            for entry in entries.iter().filter(|entry| entry.stage != Stage::Begun) {
+            // A predecessor that wakes may end an append that its successor has ended, and name another copy of its bytes.
+            let mut appends = std::collections::BTreeSet::new();
+            let is_new = |entry: &&Entry| match (&entry.claims[..], &entry.outcome) {
+                ([Claim { action: Action::Append { .. }, .. }], Some((change, _))) => appends.insert(*change),
+                _ => entry.stage != Stage::Begun,
+            };
+            for entry in entries.iter().filter(is_new) {
                 let is_made = entry.stage == Stage::Ended && rank < CHILDREN;
                 rivals.extend(entry.overlapping(own, since).map(|claim| Rival {
                     rank,
