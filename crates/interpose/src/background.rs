@@ -6,8 +6,10 @@
 //! back to its own last write, and write over theirs.
 
 use crate::family::beside;
+use crate::processes::Processes;
+use crate::processes::Session;
 use crate::script::output_shared_with_rank;
-use crate::{Outside, Session};
+use crate::session::Layer;
 use regrow_code::unwatched::is_trusted;
 use regrow_shm::Board;
 use regrow_sys::procfs;
@@ -95,7 +97,7 @@ impl Background {
     }
 }
 
-impl Outside {
+impl Processes {
     /// Whether the rank's children are only such processes, which a script has started before it became the rank.
     pub fn has_background_children(&self) -> bool {
         self.detached.is_some() && !self.children.may_be_running()
@@ -105,23 +107,23 @@ impl Outside {
 impl Session<'_> {
     /// The script has just been captured with these beside the rank.
     pub(crate) fn note_background_of_script(&mut self, pids: &[u32]) {
-        self.outside.background.of_script = (!pids.is_empty()).then(|| worst(pids));
+        self.processes.background.of_script = (!pids.is_empty()).then(|| worst(pids));
     }
 
     /// Comes last before a capture.
     pub(crate) fn look_at_background(&mut self) {
-        let outside = &mut *self.outside;
-        let is_any = outside.detached.is_some() || outside.children.has_descendants;
-        outside.background.latest = is_any.then(|| worst(&beside(!outside.children.may_be_running())));
-        outside.background.besides_companions = outside.companions.are_kept().then(|| {
-            let mut rest = beside(!outside.children.may_be_running());
-            rest.retain(|&pid| !outside.companions.has(pid));
-            (!rest.is_empty() || outside.children.has_descendants).then(|| worst(&rest))
+        let processes = &mut *self.processes;
+        let is_any = processes.detached.is_some() || self.files.has_descendants;
+        processes.background.latest = is_any.then(|| worst(&beside(!processes.children.may_be_running())));
+        processes.background.besides_companions = processes.companions.are_kept().then(|| {
+            let mut rest = beside(!processes.children.may_be_running());
+            rest.retain(|&pid| !processes.companions.has(pid));
+            (!rest.is_empty() || self.files.has_descendants).then(|| worst(&rest))
         });
-        if let Some(hindrance) = outside.background.hindrance() {
-            let why = outside.companions.refusal().map(|it| format!(", because {it}")).unwrap_or_default();
-            let remedy = outside.background.worst().map(Process::remedy).unwrap_or_default();
-            self.warn_once("background", || {
+        if let Some(hindrance) = processes.background.hindrance() {
+            let why = processes.companions.refusal().map(|it| format!(", because {it}")).unwrap_or_default();
+            let remedy = processes.background.worst().map(Process::remedy).unwrap_or_default();
+            self.files().warn_once("background", || {
                 format!(
                     "{hindrance}{why}. A failure of this rank will halt the job, and a resume will leave a doubt. {remedy}"
                 )
@@ -131,27 +133,27 @@ impl Session<'_> {
 
     /// In a restored rank. Whatever this leaves halts the job.
     pub(crate) fn go_on_without_background(&mut self, has_companions: bool) {
-        let mut background = std::mem::take(&mut self.outside.background);
+        let mut background = std::mem::take(&mut self.processes.background);
         match has_companions {
-            true if background.worst().is_none() => self.outside.detached = None,
+            true if background.worst().is_none() => self.processes.detached = None,
             true => {}
             false => background.besides_companions = None,
         }
         match background.worst() {
             None => return,
             Some(Process { is_trusted: true, .. }) => {}
-            Some(process @ Process { name, .. }) if self.outside.files.comes_from_archive() => {
+            Some(process @ Process { name, .. }) if self.files.comes_from_archive() => {
                 crate::doubt::note(&format!(
                     "was resumed without `{name}`, which had been running in the background and may have had work left. {}",
                     process.remedy()
                 ));
             }
             Some(Process { name, .. }) if background.of_script.is_some() => {
-                return self.outside.detached = Some(format!("it runs `{name}` beside the rank"));
+                return self.processes.detached = Some(format!("it runs `{name}` beside the rank"));
             }
             Some(_) => return,
         }
-        (self.outside.detached, self.outside.children.has_descendants) = (None, false);
+        (self.processes.detached, self.files.has_descendants) = (None, false);
     }
 }
 

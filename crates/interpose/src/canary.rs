@@ -3,9 +3,8 @@
 //! Functions leave copies of it on the stack, where uninitialised arrays pick them up and programs send them.
 //! A checkpoint brings the canary back. A rank that starts from nothing has been given a new one by the kernel.
 
-use crate::Session;
 use crate::areas::main_stack;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use std::arch::asm;
 
 impl Session<'_> {

@@ -6,11 +6,12 @@
 
 use crate::files::programs::{entries, is_alias, is_library, library, mapped_code, words};
 use crate::files::programs::{library_in, mapped_files};
-use crate::files::turns::{self, Step};
+use crate::files::turns::Step;
 use crate::loan::reserve_number;
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
-use crate::{Session, identity, library_ids, script};
+use crate::{identity, library_ids, script};
 use libc::*;
 use regrow_code::{Client, Form, Found, Loaded, Name, loader};
 use regrow_sys::limits::lift_limits;
@@ -135,11 +136,11 @@ fn read_own_link(call: Syscall, path: usize) -> Option<Returned> {
 
 /// The path at which the loader finds what `path` stands for. `None` if that is lost.
 fn substitute(path: &[u8]) -> Option<Vec<u8>> {
-    let recorded = || threads::enter(Patience::Endless, |session| session.load(path));
+    let recorded = || Session::enter(Patience::Endless, |session| session.load(path));
     let is_rank = role::is_rank();
     if is_rank
         && threads::is_recorded_thread()
-        && let Some(substitute) = turns::enter_for(Step::Call, Patience::Endless, |it| it.load(path))
+        && let Some(substitute) = Session::enter_for(Step::Call, Patience::Endless, |it| it.load(path))
     {
         return Some(substitute);
     }
@@ -347,7 +348,7 @@ impl Session<'_> {
             is_live = true;
             let loaded = client.load(path, true).ok()?;
             if loaded.has_changed {
-                session.warn_once("changed code", || {
+                session.files().warn_once("changed code", || {
                     format!("loads {shown}, which has changed since the job first used it. It gets what is there now")
                 });
             }
@@ -364,7 +365,7 @@ impl Session<'_> {
     }
 
     fn warn_of_unkept(&mut self, path: &str) {
-        self.warn_once("unkept code", || {
+        self.files().warn_once("unkept code", || {
             format!("runs {path}, of which no copy could be kept. The job may halt if this rank fails")
         });
     }

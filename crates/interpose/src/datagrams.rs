@@ -5,9 +5,10 @@
 use crate::fence::{self, Fence};
 use crate::files::claims::Log;
 use crate::outage::insist;
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
-use crate::{Session, files, time};
+use crate::{files, time};
 use libc::*;
 use regrow_sys::process::thread;
 use regrow_sys::sockets::{address, destination, is_for_datagrams, is_server};
@@ -51,7 +52,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
         SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg
             if HAS_LEFT_OUT.load(Relaxed) && concerns_us() && is_shut(call) =>
         {
-            threads::enter(Patience::Endless, |session| session.halt_for_answer());
+            Session::enter(Patience::Endless, |session| session.halt_for_answer());
         }
         _ => {}
     }
@@ -93,10 +94,10 @@ fn send(call: Syscall) -> Option<Returned> {
         return send_without_receipt(call, len);
     }
     let question = Question::about(SYS_sendto, digest as usize);
-    let in_doubt = threads::enter(Patience::Endless, |session| {
-        let in_doubt = session.intend(question, |_| ()).in_doubt;
+    let in_doubt = Session::enter(Patience::Endless, |session| {
+        let in_doubt = session.files().intend(question, |_| ()).in_doubt;
         if !in_doubt {
-            session.await_lease_to_ask(call);
+            session.files().await_lease_to_ask(call);
         } else if HAS_BOUND.load(Relaxed) {
             session.halt_for_answer();
         }
@@ -108,7 +109,7 @@ fn send(call: Syscall) -> Option<Returned> {
     // This may wait for long, and for another thread.
     let made =
         (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
-    threads::enter(Patience::Endless, |session| {
+    Session::enter(Patience::Endless, |session| {
         session.remember(question, |_| made.unwrap_or_else(|| give_up(len)))
     })
 }
@@ -122,7 +123,7 @@ fn give_up(len: usize) -> Returned {
 fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
     let own = thread();
     if !threads::is_inside() {
-        threads::enter(Patience::Endless, |session| session.await_lease_to_ask(call));
+        Session::enter(Patience::Endless, |session| session.files().await_lease_to_ask(call));
     }
     let sender = || SECOND_SENDER.compare_exchange(0, own, Relaxed, Relaxed).err().unwrap_or(own);
     if threads::is_inside() || sender() != own {
@@ -140,11 +141,11 @@ fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
         return Some(made);
     };
     if former != own {
-        threads::enter(Patience::Endless, |session| {
-            session.diverge("another of its threads sent a datagram")
+        Session::enter(Patience::Endless, |session| {
+            session.files().diverge("another of its threads sent a datagram")
         });
     } else if HAS_BOUND.load(Relaxed) {
-        threads::enter(Patience::Endless, |session| session.halt_for_answer());
+        Session::enter(Patience::Endless, |session| session.halt_for_answer());
     }
     leave_out(call);
     Some(if steps == begun { give_up(len) } else { len as i64 })

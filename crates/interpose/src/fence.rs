@@ -10,9 +10,9 @@
 //! Each capture advances the rank's *epoch*. Some fences hold only for a successor whose checkpoint is from no later one.
 //! The script knows no epoch, so [`Fence::Trap`] has the time instead, and holds unless the rank has kept later images.
 
-use crate::Session;
 use crate::files::claims::Log;
 use crate::outage::{insist, patiently};
+use crate::session::Session;
 use regrow_shm::Board;
 use regrow_sys::role;
 use rustix::fs::OFlags;

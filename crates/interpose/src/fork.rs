@@ -44,7 +44,7 @@ pub fn fork(call: Syscall) -> Option<(Returned, usize)> {
         without_signals(|| {
             let result = call.execute_for_regrow();
             if result == 0 {
-                crate::reentry::watch_copy();
+                (crate::upcalls::get().watch_copy)();
                 HANDLER.get().inspect(|handler| handler());
                 impose_on_child(true);
             }

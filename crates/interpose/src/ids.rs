@@ -3,8 +3,7 @@
 //! Programs put it in file names and seeds, and compare it to notice a fork. The C library goes on
 //! using the real one. Where the program hands its own back to the kernel, it is translated.
 
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use crate::threads;
 use regrow_shm::FirstIds;
 use regrow_snapshot::owners::present_tid;

@@ -3,8 +3,8 @@
 //! To look at the clock and then make the call leaves a gap. So a timer is set for the end of the lease, and its handler
 //! turns back a thread that has not yet entered the kernel. A call that is merely slow is not disturbed.
 
-use crate::Session;
 use crate::files::mapped_words::MappedWords;
+use crate::session::Session;
 use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::limits::imposed;
@@ -166,7 +166,16 @@ fn set_handler() {
 
 /// The real kernel.
 #[derive(Default)]
-pub struct Linux(Option<Alarm>);
+struct Linux(Option<Alarm>);
+
+/// The kernel that the rank's changes go to.
+pub struct Way(pub Box<dyn Kernel>);
+
+impl Default for Way {
+    fn default() -> Way {
+        Way(Box::new(Linux::default()))
+    }
+}
 
 impl Kernel for Linux {
     /// `is_slow` is set once the timer has made the kernel give the call up. It then gets no timer, since it might never
@@ -216,12 +225,12 @@ impl Kernel for Linux {
 impl Session<'_> {
     /// Live: makes a call that changes a file.
     pub(crate) fn execute_leased(&mut self, call: Syscall) -> Returned {
-        let (mut threshold, mut unused, mut is_slow) = (self.outside.threshold.take(), 0, false);
+        let (mut threshold, mut unused, mut is_slow) = (self.files.threshold.take(), 0, false);
         let token = threshold.as_mut().map_or(&mut unused, MappedWords::first);
         loop {
             self.recorder.await_lease();
             let Some(end) = self.recorder.lease_end() else { return call.execute() };
-            if let Some(result) = self.outside.kernel.change_before(end, call, token, &mut is_slow) {
+            if let Some(result) = self.files.kernel.0.change_before(end, call, token, &mut is_slow) {
                 return result;
             }
         }

@@ -54,9 +54,9 @@ mod network;
 mod order;
 mod outage;
 mod patch;
+mod processes;
 mod python;
 mod random_device;
-mod reentry;
 mod route;
 mod safeguards;
 mod script;
@@ -67,12 +67,14 @@ mod time;
 mod undoing;
 mod unplaced_output;
 mod unwatched;
+mod upcalls;
 
 pub use areas::main_stack;
-pub use children::{is_starting_child, print_before_abort};
+pub use children::{is_starting_child, may_vanish as may_lose_children, print_before_abort};
 pub use code::become_kept_program;
 pub use collectors::SideStack;
 pub use files::handlers::has_news as has_handler_news;
+pub use files::machine::SURROUNDINGS;
 pub use files::turns::{Step, Wait, enable_entries, share_entries};
 pub use fork::set_fork_handler;
 pub use order::entries;
@@ -80,6 +82,7 @@ pub use order::notes as thread_notes;
 pub use order::timers::is_for_this_thread as has_own_timers;
 pub use outage::{LONGEST_OUTAGE, is_outage, is_outage_general};
 pub use patch::{divert_instructions, wrap_imports};
+pub use processes::Session;
 pub use python::is_interpreter;
 pub use regrow_sys::limits::lift_limits;
 pub use regrow_sys::{halt_by, process::has_had_threads, process::thread, role::is_rank};
@@ -87,21 +90,27 @@ pub use route::make;
 pub use script::{
     await_lease_of_script, before_change, die_with_parent, is_awaited, note_finalized, take_over_from_tee,
 };
-pub use session::{Recorder, Session};
+pub use session::{Layer, Recorder};
 pub use signals::take_termination;
-pub use threads::{Entrance, Patience, Sleep, note_recorded_thread};
+pub use threads::{Patience, Runtime, Sleep, note_recorded_thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
 
-use regrow_sys::{Kernel, role};
+use regrow_sys::role;
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
 
-fn allow_reentry() {
-    reentry::REENTRY.get_or_init(|| reentry::Reentry { make, watch_copy: gate::note_process });
+fn set_upcalls() {
+    upcalls::set(upcalls::Upcalls {
+        make,
+        watch_copy: gate::note_process,
+        list_processes: script::ids::list_in_rank,
+        disguise_status: identity::disguise_status,
+        carry_termination: signals::carry_termination,
+    });
 }
 
 /// Until [`Session::intercept`], they are watched as a script's are. The process must have one thread.
@@ -110,7 +119,7 @@ pub fn divert_system_calls() {
     // calls would be trapped into code that uses such variables again.
     thread_local!(static FIRST_USE: std::cell::Cell<u8> = const { std::cell::Cell::new(0) });
     FIRST_USE.with(|it| std::hint::black_box(it).set(1));
-    allow_reentry();
+    set_upcalls();
     DIVERTED.get_or_init(patch::install);
     // Later the process may have been restored, or have lost sight of `/proc`.
     let _ = (is_interpreter(), files::this_host());
@@ -127,123 +136,68 @@ pub fn divert_system_calls() {
 
 /// All that a rank remembers about the world outside. It is plain memory, so checkpoints contain it.
 pub struct Outside {
+    pub files: files::Files,
     clocks: time::Clocks,
-    files: files::Files,
-    children: children::Children,
-    script: script::Script,
-    /// Why the latest capture left out a process of the script that does not wait for the rank.
-    detached: Option<String>,
-    companions: script::companions::Companions,
-    background: background::Background,
-    undo_recorder: Option<regrow_undo::UndoRecorder>,
-    kernel: Box<dyn Kernel>,
-    /// For the next call that is made under the lease.
-    threshold: Option<files::mapped_words::MappedWords>,
-    /// The files that the rank writes in place of `tee`.
-    logs: Vec<RawFd>,
-    /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on
-    /// the machine's own disk.
-    pub has_had_helpers: bool,
-    /// Whether the rank may have a file mapped that it can write to. A capture shows when it has none.
-    pub has_writable_mapping: bool,
-    /// Whether it has used a message queue, or System V shared memory or semaphores.
-    has_used_ipc: bool,
-    /// What the user has been told already.
-    warned: Vec<&'static str>,
-    /// After [`Session::before_capture`]: why the rank had better not be moved unasked.
-    pub reluctance: Option<String>,
+    pub processes: processes::Processes,
+}
+
+/// How the runtime lets a thread in.
+pub struct Entrance {
+    pub enter: session::Door<Session<'static>>,
+    pub runtime: Runtime,
+}
+
+fn open(Entrance { enter, runtime }: Entrance) {
+    processes::DOOR.get_or_init(|| enter);
+    time::DOOR.get_or_init(|| {
+        |patience, action| processes::DOOR.wait()(patience, &mut |it| action(&mut it.clocks()))
+    });
+    session::DOOR.get_or_init(|| {
+        |patience, action| processes::DOOR.wait()(patience, &mut |it| action(&mut it.files()))
+    });
+    threads::open(runtime);
 }
 
 impl Outside {
     /// The job's clock showed zero at `created`, since 1970. `place` is this rank, and the number of ranks.
     pub fn new(created: Option<Duration>, place: (u32, u32)) -> Outside {
-        Outside::on(Box::new(lease::Linux::default()), created, place)
-    }
-
-    /// The same for a simulator.
-    pub fn on(kernel: Box<dyn Kernel>, created: Option<Duration>, place: (u32, u32)) -> Outside {
+        set_upcalls();
         files::note_beginning_of_replay(created.unwrap_or_default());
         Outside {
-            clocks: time::Clocks::new(created),
             files: files::Files::new(place),
-            children: children::Children::default(),
-            script: script::Script::None,
-            detached: None,
-            companions: Default::default(),
-            background: Default::default(),
-            undo_recorder: None,
-            kernel,
-            threshold: None,
-            logs: Vec::new(),
-            has_had_helpers: false,
-            has_writable_mapping: false,
-            warned: Vec::new(),
-            has_used_ipc: false,
-            reluctance: None,
+            clocks: time::Clocks::new(created),
+            processes: Default::default(),
         }
     }
 
-    /// Whether [`Session::prepare_to_communicate`] has anything to do.
     #[inline]
-    pub fn needs_attention(&self) -> bool {
-        self.files.needs_attention()
-    }
-
-    /// Whether [`Session::look_for_vanished_children`] has anything to do.
-    #[inline]
-    pub fn may_lose_children(&self) -> bool {
-        children::may_vanish()
-    }
-
-    /// Whether [`Session::check_mappings`] has anything to do.
-    #[inline]
-    pub fn has_mappings(&self) -> bool {
-        self.files.has_mappings()
-    }
-
-    /// Whether a file may be changed for the rank between sessions, and so without a lease.
-    #[inline]
-    pub fn may_change_unasked(&self) -> bool {
-        self.has_writable_mapping || self.children.may_be_running()
+    pub fn session<'a>(&'a mut self, recorder: &'a mut dyn Recorder) -> Session<'a> {
+        Session { files: &mut self.files, clocks: &mut self.clocks, processes: &mut self.processes, recorder }
     }
 
     /// The descriptors that a checkpoint must not open again, because replay decides what they name.
     pub fn placeholders(&self) -> Vec<RawFd> {
-        self.files.placeholders().into_iter().chain(self.companions.placeholders()).collect()
-    }
-
-    /// The memory that a checkpoint must copy, because the files that are mapped there may be gone by the restore.
-    pub fn recorded_mappings(&self) -> Vec<std::ops::Range<u64>> {
-        self.files.recorded_mappings()
-    }
-
-    pub fn shared_mappings(&self) -> Vec<regrow_snapshot::SharedMemory> {
-        self.files.shared_mappings()
-    }
-
-    /// Whether replay decides what the working directory is.
-    pub fn knows_working_directory(&self) -> bool {
-        self.files.has_working_directory()
+        self.files.placeholders().into_iter().chain(self.processes.companions.placeholders()).collect()
     }
 
     /// After [`Session::before_capture`]: why a rank that was restored from the capture would have to halt.
     pub fn flaw(&self) -> Option<String> {
-        match &self.script {
+        match &self.processes.script {
             _ if !role::is_open() => Some("cannot have its files recorded".into()),
             script::Script::Kept(Err(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
-            _ => (self.companions.flaw().or_else(code::flaw).or_else(files::handlers::flaw))
+            _ => (self.processes.companions.flaw().or_else(code::flaw).or_else(files::handlers::flaw))
                 .or_else(|| self.files.flaw())
-                .or_else(|| self.script.flaw(&self.companions)),
+                .or_else(|| self.processes.script.flaw(&self.processes.companions)),
         }
     }
 
     /// Likewise, what only its files or its background stand in the way of, if it is to go on elsewhere.
     pub fn roots(&self) -> Option<String> {
         let lock = self.files.locked_by_script().map(|name| format!("has a script with a lock on {name}"));
-        lock.or_else(|| self.background.hindrance())
-            .or_else(|| self.script.hindrance())
+        lock.or_else(|| self.processes.background.hindrance())
+            .or_else(|| self.processes.script.hindrance())
             .or_else(|| self.files.roots())
     }
 }
@@ -257,25 +211,24 @@ impl Session<'_> {
             ));
         }
         let _lifted = lift_limits();
-        self.join_leg();
+        self.files().join_leg();
         self.check_build();
         gate::small_stacks::make_own();
         self.learn_identity();
-        self.set_clocks();
+        self.clocks().set_clocks();
         script::joining::hold_other_threads();
-        self.adopt_inherited_files();
-        self.adopt_stdin();
-        self.adopt_early_files();
-        children::pipes::adopt(&self.inherited_descriptors());
-        threads::open(entrance);
+        self.files().adopt_inherited_files();
+        self.files().adopt_stdin();
+        self.files().adopt_early_files();
+        children::pipes::adopt(&self.files().inherited_descriptors());
+        open(entrance);
     }
 
     /// The same for files alone, and for a caller that hands in each call by [`make`].
     pub fn intercept_files(&mut self, entrance: Entrance) {
-        allow_reentry();
-        self.join_leg();
-        self.adopt_inherited_files();
-        threads::open(entrance);
+        self.files().join_leg();
+        self.files().adopt_inherited_files();
+        open(entrance);
     }
 
     /// Call when the rank has been restarted or restored.
@@ -287,7 +240,7 @@ impl Session<'_> {
         self.require_kept_build();
         core_file::prepare();
         // After a resume there is nothing to replay, and the system may have been brought up to date meanwhile.
-        if !self.outside.files.comes_from_archive() {
+        if !self.files.comes_from_archive() {
             files::expect_replay();
         }
     }
@@ -301,15 +254,15 @@ impl Session<'_> {
     pub fn before_capture(&mut self) {
         let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
         files::note_beginning_of_replay(now.try_into().unwrap_or_default());
-        self.await_servers_for_capture();
+        self.files().await_servers_for_capture();
         self.keep_script();
-        self.note_early_mappings();
-        self.prepare_files_for_capture();
+        self.files().note_early_mappings();
+        self.files().prepare_files_for_capture();
         self.look_at_background();
-        self.outside.reluctance = self.find_reluctance();
+        self.processes.reluctance = self.find_reluctance();
         identity::cpus::follow_daemon();
-        self.outside.kernel.before_capture();
-        self.outside.clocks.note_capture();
+        self.files.kernel.0.before_capture();
+        self.clocks.note_capture();
         time::freeze();
         role::forget_process();
     }
@@ -322,13 +275,13 @@ impl Session<'_> {
             unplaced_output::forget();
             identity::tell_commands();
             // It knows file systems by the device numbers of the machine that it was on.
-            self.outside.undo_recorder = None;
-            self.outside.clocks.note_restore();
-            self.detach_files();
-            self.join_leg();
-            self.replay_early_mappings();
+            self.files.undo_recorder = None;
+            self.clocks.note_restore();
+            self.files().detach_files();
+            self.files().join_leg();
+            self.files().replay_early_mappings();
         } else {
-            self.outside.companions.release();
+            self.processes.companions.release();
         }
     }
 }

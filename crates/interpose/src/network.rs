@@ -1,7 +1,8 @@
 //! Connections to servers. What passes through one is not recorded, so replay must not come to it.
 
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::processes::Session;
+use crate::session::{Layer, Question};
+use crate::threads::Patience;
 use crate::time;
 use libc::*;
 use regrow_sys::sockets::is_server;
@@ -28,15 +29,15 @@ fn reaches_server(call: Syscall) -> bool {
 fn connect(call: Syscall) -> Option<Returned> {
     reaches_server(call).then_some(())?;
     let question = Question::about(call.number, 0);
-    let in_doubt = threads::enter(Patience::Endless, |session| {
-        let in_doubt = session.intend(question, |_| ()).in_doubt;
+    let in_doubt = Session::enter(Patience::Endless, |session| {
+        let in_doubt = session.files().intend(question, |_| ()).in_doubt;
         (!in_doubt).then(|| session.recorder.await_lease());
         in_doubt
     })?;
     // This may wait for long, and for another thread.
     let made =
         (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
-    threads::enter(Patience::Endless, |session| {
+    Session::enter(Patience::Endless, |session| {
         let result = session.remember(question, |_| made.unwrap_or(0));
         if result == 0 || [EINPROGRESS, EINTR].map(failure).contains(&result) {
             if made.is_none() {
@@ -44,8 +45,8 @@ fn connect(call: Syscall) -> Option<Returned> {
                     .recorder
                     .halt("it connected to a server, and what passed between them was not recorded".into());
             }
-            session.await_lease_to_ask(call);
-            session.warn_once("server", || {
+            session.files().await_lease_to_ask(call);
+            session.files().warn_once("server", || {
                 "connects to a server. The job will halt if that has to be replayed".into()
             });
         }
@@ -59,8 +60,8 @@ fn warn_of_network(call: Syscall) -> Option<Returned> {
     let port = u16::from_be(call.input::<[u16; 2]>(1).filter(|_| matches!(family, AF_INET | AF_INET6))?[1]);
     // Port zero is how the C library finds out which of its addresses it would use.
     if port != 0 || call.number == SYS_bind {
-        threads::enter(Patience::Brief, |session| {
-            session.warn_once("socket", || {
+        Session::enter(Patience::Brief, |session| {
+            session.files().warn_once("socket", || {
                 format!(
                     "uses a network socket (port {port}). What passes through it is not recorded, and a \
                      checkpoint cannot bring it back"

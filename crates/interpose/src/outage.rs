@@ -2,7 +2,7 @@
 
 pub mod others;
 
-use crate::Session;
+use crate::session::Session;
 use regrow_protocol::roster::SEE_TO_SERVER;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
@@ -108,7 +108,7 @@ impl Session<'_> {
             Err(errno) if is_outage(errno) => {
                 let reason = waited_in_vain(doing, errno);
                 // It may be only this machine's mount. But that could yet deliver writes which it has not synced.
-                if self.outside.files.has_settled() {
+                if self.files.has_settled() {
                     self.recorder.leave_machine(reason)
                 }
                 self.recorder.halt(reason)

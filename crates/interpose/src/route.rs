@@ -11,6 +11,7 @@ mod variants;
 use crate::children::{Start, pipes};
 use crate::files::{renumbering, segments, turns};
 use crate::outage::others::FileCall;
+use crate::processes::Session;
 use crate::threads;
 use crate::undoing::shared_offsets::OffsetTurn;
 use crate::{children, code, datagrams, files, identity, network, script, signals, time, undoing, unwatched};
@@ -168,7 +169,7 @@ fn note(call: Syscall, op: &Op, helper: Option<Role>) {
     } else {
         script::companions::before_printing(call);
         if role::is_in_script() && !threads::is_inside() {
-            crate::Session::before_early_call(call);
+            Session::before_early_call(call);
         }
     }
     match op {

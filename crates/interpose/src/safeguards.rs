@@ -12,8 +12,9 @@
 use crate::files::inventory::{self, Election};
 use crate::files::pinned::Pinned;
 use crate::files::{self, Announced, writing_through};
+use crate::lease;
+use crate::session::Session;
 use crate::undoing::others;
-use crate::{Session, lease};
 use regrow_shm::Board;
 use regrow_sys::{Returned, Role, Syscall};
 use std::os::fd::BorrowedFd;

@@ -1,11 +1,14 @@
 //! Records an answer from outside, or repeats the one that was recorded.
 
-use crate::Outside;
+use crate::files::turns::{self, Step};
+use crate::files::{Files, Found};
+use crate::threads::{self, Patience};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, Outcome};
 use regrow_sys::limits::{Lifted, lift_limits};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 /// The rank's sequence of receipts, and its line to the user. It takes no checkpoint.
@@ -74,16 +77,60 @@ pub trait Recorder {
     fn leave_machine(&mut self, reason: String) -> !;
 }
 
-/// One thread's turn with the receipts.
+/// The rank's script and its children, as far as the rules for files depend on them. Nothing here makes a receipt.
+pub trait Helpers {
+    /// Whether a child may be, or a program that runs in the rank's place.
+    fn may_be_running(&self) -> bool;
+
+    fn has_unreaped(&self) -> bool;
+
+    /// Whether one of those was an earlier incarnation's.
+    fn has_replayed(&self) -> bool;
+
+    /// Whether a process of that [family](crate::loan) may be alive.
+    fn may_have(&self, family: u64) -> bool;
+
+    /// Calls [`Lent::outdate`](crate::files::Lent::outdate) for each child.
+    fn outdate_lent(&mut self);
+
+    /// The script's named files, if it has yet to be restored.
+    fn lost_files(&self) -> Option<Vec<&Found>>;
+
+    /// Those that a restore of the script and its companions would have to find.
+    fn needed_files(&self) -> Vec<&Found>;
+
+    fn files_mut(&mut self, with_companions: bool) -> Vec<&mut Found>;
+}
+
+/// One thread's turn with the receipts, as the rules for files see it.
 pub struct Session<'a> {
-    pub outside: &'a mut Outside,
+    pub files: &'a mut Files,
+    pub helpers: &'a mut dyn Helpers,
     pub recorder: &'a mut dyn Recorder,
+}
+
+/// Runs the action in a session, perhaps after a checkpoint. It does not if patience runs out, or if the thread is inside Regrow.
+pub type Door<L> = fn(Patience, &mut dyn FnMut(&mut <L as Layer>::Of<'_>));
+
+pub static DOOR: OnceLock<Door<Session>> = OnceLock::new();
+
+impl Layer for Session<'_> {
+    type Of<'a> = Session<'a>;
+
+    fn door() -> Option<Door<Self>> {
+        DOOR.get().copied()
+    }
+
+    #[inline]
+    fn files(&mut self) -> Session<'_> {
+        Session { files: self.files, helpers: self.helpers, recorder: self.recorder }
+    }
 }
 
 /// A digest of what was asked. It is recorded with the answer, so that replay cannot take the answer
 /// to one question for that to another.
 #[derive(Clone, Copy, Serialize)]
-pub(crate) struct Question(u64);
+pub struct Question(u64);
 
 impl Question {
     pub fn new(number: i64, detail: &[u8]) -> Question {
@@ -109,9 +156,45 @@ impl Question {
     }
 }
 
-impl Session<'_> {
+/// A session as one layer sees it: with its own state, and that of the layers below.
+pub trait Layer: Sized {
+    /// The same type, for any lifetime.
+    type Of<'a>: Layer;
+
+    /// `None` until recording has begun.
+    fn door() -> Option<Door<Self>>;
+
+    fn files(&mut self) -> Session<'_>;
+
+    /// `None` if the call has to go unrecorded.
+    fn enter<T>(patience: Patience, action: impl FnOnce(&mut Self::Of<'_>) -> T) -> Option<T> {
+        Self::enter_under_limits(patience, |session| {
+            // Those that may wait are the ones that use files.
+            let _lifted = (patience == Patience::Endless).then(lift_limits);
+            action(session)
+        })
+    }
+
+    /// The same for an `action` that lifts the program's limits itself, if it has to.
+    fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Self::Of<'_>) -> T) -> Option<T> {
+        threads::may_enter().then_some(())?;
+        let (mut action, mut result) = (Some(action), None);
+        Self::door()?(patience, &mut |session| result = action.take().map(|action| action(session)));
+        threads::note_entered_at(&raw const action as usize);
+        result
+    }
+
+    /// [`enter`](Self::enter) for a call that has a receipt, and is no file call. It keeps its place among [those](turns).
+    fn enter_for<T>(
+        step: Step,
+        patience: Patience,
+        action: impl FnOnce(&mut Self::Of<'_>) -> T,
+    ) -> Option<T> {
+        turns::enter_for::<Self, T>(step, patience, action)
+    }
+
     /// What `find` answers, or what it answered the first time. It must make no numbered call itself.
-    pub(crate) fn remember<T: Serialize + DeserializeOwned>(
+    fn remember<T: Serialize + DeserializeOwned>(
         &mut self,
         question: Question,
         find: impl FnOnce(&mut Self) -> T,
@@ -120,25 +203,29 @@ impl Session<'_> {
     }
 
     /// The same, where `find` also fills the start of `buffer`, and says how much of it.
-    pub(crate) fn remember_filling<T: Serialize + DeserializeOwned>(
+    fn remember_filling<T: Serialize + DeserializeOwned>(
         &mut self,
         question: Question,
         buffer: &mut [u8],
         find: impl FnOnce(&mut Self, &mut [u8]) -> (T, usize),
     ) -> T {
-        self.outside.files.note_news();
-        match self.recorder.recall() {
+        self.files().files.note_news();
+        match self.files().recorder.recall() {
             Recalled::Live => {
-                let _lifted = self.go_live();
+                let _lifted = self.files().go_live();
                 let (answer, len) = find(self, buffer);
-                self.recorder.note(Some(question.encode(&answer, &buffer[..len])));
+                self.files().recorder.note(Some(question.encode(&answer, &buffer[..len])));
                 answer
             }
-            Recalled::Found(outcome) => question.decode(&outcome, buffer).unwrap_or_else(|| self.stray()),
-            Recalled::Missed => self.stray(),
+            Recalled::Found(outcome) => {
+                question.decode(&outcome, buffer).unwrap_or_else(|| self.files().stray())
+            }
+            Recalled::Missed => self.files().stray(),
         }
     }
+}
 
+impl Session<'_> {
     /// Comes before a look outside that will have a new receipt. No predecessor can have got beyond that.
     pub(crate) fn go_live(&mut self) -> Lifted {
         let lifted = lift_limits();
@@ -158,8 +245,8 @@ impl Session<'_> {
 
     /// Tells the user of the first case of each `kind`.
     pub(crate) fn warn_once(&mut self, kind: &'static str, text: impl FnOnce() -> String) {
-        if !self.outside.warned.contains(&kind) {
-            self.outside.warned.push(kind);
+        if !self.files.warned.contains(&kind) {
+            self.files.warned.push(kind);
             self.recorder.warn(text());
         }
     }

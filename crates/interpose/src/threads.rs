@@ -2,10 +2,8 @@
 
 pub mod lookups;
 
-use crate::Session;
 use regrow_snapshot::running_time;
 use regrow_sys::Syscall;
-use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{sleep, thread};
 use regrow_sys::role;
 use std::ops::Range;
@@ -22,18 +20,6 @@ pub enum Patience {
     Endless,
 }
 
-type Action<'a> = &'a mut dyn FnMut(&mut Session);
-
-#[derive(Clone, Copy)]
-pub struct Entrance {
-    /// Runs the action in a session, perhaps after a checkpoint. It does not if patience runs out, or if `is_inside`.
-    pub enter: fn(Patience, Action),
-    /// Whether this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
-    pub is_inside: fn() -> bool,
-    /// Runs the handler of a signal from the user, if one is due.
-    pub before_sleep: fn() -> Sleep,
-}
-
 /// What becomes of a sleep that the program is about to begin.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sleep {
@@ -44,7 +30,15 @@ pub enum Sleep {
     Needless,
 }
 
-static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
+/// What the runtime says of the calling thread.
+pub struct Runtime {
+    /// Whether it is inside Regrow already, as it is when a signal handler has interrupted it there.
+    pub is_inside: fn() -> bool,
+    /// Runs the handler of a signal from the user, if one is due.
+    pub before_sleep: fn() -> Sleep,
+}
+
+static RUNTIME: OnceLock<Runtime> = OnceLock::new();
 static RECORDED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// An address on the stack of whoever last had a session.
 static ENTERED_AT: AtomicUsize = AtomicUsize::new(0);
@@ -62,11 +56,11 @@ pub fn is_recorded_thread() -> bool {
     RECORDED_THREAD.load(Relaxed) == thread()
 }
 
-pub fn open(entrance: Entrance) {
+pub fn open(runtime: Runtime) {
     extern "C" fn in_child() {
         role::set_open(false);
     }
-    ENTRANCE.get_or_init(|| entrance);
+    RUNTIME.get_or_init(|| runtime);
     note_recorded_thread();
     role::note_process();
     // SAFETY: the handler lives as long as the process, since this library is never unloaded.
@@ -75,11 +69,11 @@ pub fn open(entrance: Entrance) {
 }
 
 pub fn is_inside() -> bool {
-    ENTRANCE.get().is_some_and(|entrance| (entrance.is_inside)())
+    RUNTIME.get().is_some_and(|it| (it.is_inside)())
 }
 
 pub fn before_sleep() -> Sleep {
-    ENTRANCE.get().map_or(Sleep::AsAsked, |entrance| (entrance.before_sleep)())
+    RUNTIME.get().map_or(Sleep::AsAsked, |it| (it.before_sleep)())
 }
 
 /// From now on other threads get no turn, as if the process had ended already. One that is busy could take every turn.
@@ -87,29 +81,22 @@ pub fn begin_exit() {
     EXITING_THREAD.store(thread(), Relaxed);
 }
 
-/// `None` if the call has to go unrecorded.
-pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    enter_under_limits(patience, |session| {
-        // Those that may wait are the ones that use files.
-        let _lifted = (patience == Patience::Endless).then(lift_limits);
-        action(session)
-    })
-}
-
-/// The same for an `action` that lifts the program's limits itself, if it has to.
-pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+/// False if the calling thread is to have no session just now. It does not return once another is ending the process.
+#[inline]
+pub fn may_enter() -> bool {
     if lookups::is_under_way() {
-        return None;
+        return false;
     }
     while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && role::is_rank() {
         sleep(Duration::from_secs(1));
     }
-    let (mut action, mut result) = (Some(action), None);
-    (ENTRANCE.get()?.enter)(patience, &mut |session| {
-        result = action.take().map(|action| action(session));
-    });
-    ENTERED_AT.store(&raw const action as usize, Relaxed);
-    result
+    true
+}
+
+/// Call after each session, with an address on the stack.
+#[inline]
+pub fn note_entered_at(address: usize) {
+    ENTERED_AT.store(address, Relaxed);
 }
 
 /// Whether the last session was entered from this part of a stack. It is true only once for each.

@@ -77,19 +77,19 @@ impl Checkpointer {
             ignore_fds: &fd::UNCAPTURED,
             ignore_memory: Some(regrow_verbs::annex::heap),
             placeholder_fds: &outside.placeholders(),
-            copied_memory: &outside.recorded_mappings(),
-            substitutes: &outside.substitutes(),
-            surroundings: Outside::SURROUNDINGS,
-            shared_memory: &outside.shared_mappings(),
-            forgets_directory: outside.knows_working_directory(),
-            ended_children: &outside.ended_children(),
-            leaves_out_children: outside.has_background_children(),
+            copied_memory: &outside.files.recorded_mappings(),
+            substitutes: &outside.files.substitutes(),
+            surroundings: regrow_interpose::SURROUNDINGS,
+            shared_memory: &outside.files.shared_mappings(),
+            forgets_directory: outside.files.has_working_directory(),
+            ended_children: &outside.processes.ended_children(),
+            leaves_out_children: outside.processes.has_background_children(),
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
             ..Options::default()
         };
         let (began, roots) = (clock(), outside.roots());
         daemon.begin_capture(began);
-        if daemon.is_capture_for_stop() && outside.has_named_temporary() {
+        if daemon.is_capture_for_stop() && outside.files.has_named_temporary() {
             let waited = began.saturating_sub(*self.wait_began.get_or_insert(began));
             if waited < WAIT_FOR_TEMPORARY {
                 self.not_before = began + Duration::from_millis(2);
@@ -120,12 +120,16 @@ impl Checkpointer {
             Ok(Captured::Original { len, unrestorable }) => {
                 let verdict = (outside.flaw().or_else(|| flaw_of(&unrestorable)).map(Verdict::Flawed))
                     .or(roots.map(Verdict::Rooted))
-                    .or(outside.reluctance.clone().map(Verdict::Risky));
+                    .or(outside.processes.reluctance.clone().map(Verdict::Risky));
                 daemon.tell(&Record::Judged(verdict.unwrap_or_default()));
-                if outside.has_had_helpers {
+                if outside.files.has_had_helpers {
                     daemon.tell(&Record::LeftUnsynced);
                 }
-                outside.open_files().into_iter().for_each(|file| daemon.tell(&Record::OpenFile(file)));
+                outside
+                    .files
+                    .open_files(&outside.processes)
+                    .into_iter()
+                    .for_each(|file| daemon.tell(&Record::OpenFile(file)));
                 daemon.finish_capture(capture, len);
                 daemon.tell(&Record::Resumed { after: clock() - began });
                 if let Some(flaw) = flaw_of(&unrestorable).filter(|_| unrestorable != self.reported) {

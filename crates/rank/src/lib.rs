@@ -69,7 +69,7 @@ pub fn first_placement() -> FirstPlacement {
 pub fn finalize() {
     with(|runtime| {
         runtime.call(|engine, link| engine.poll_finish(link));
-        runtime.session(|session| session.check_readings());
+        runtime.session(|session| session.clocks().check_readings());
         runtime.last_messages.clear();
         runtime.reach(Record::Finalized);
         regrow_interpose::note_finalized();

@@ -18,7 +18,9 @@ use crate::owner_lock::{OwnerLock, Taken};
 use crate::program_buffer::{Outgoing, ProgramBuffer};
 use crate::recorder::Recorder;
 use interruption::Interrupted;
-use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, entries, thread, thread_notes};
+use regrow_interpose::{
+    Entrance, Layer, Outside, Patience, Session, Step, Wait, entries, thread, thread_notes,
+};
 use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
@@ -250,7 +252,12 @@ impl Runtime {
         self.is_provisional = is_protected && Board(inherited(fd::BOARD)).has_script();
         self.begin_incarnation(!self.is_provisional);
         if is_protected {
-            self.session(|session| session.intercept(Entrance { before_sleep, enter, is_inside }));
+            self.session(|session| {
+                session.intercept(Entrance {
+                    enter,
+                    runtime: regrow_interpose::Runtime { is_inside, before_sleep },
+                })
+            });
         }
     }
 
@@ -326,7 +333,7 @@ impl Runtime {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
         }
         let parent = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get() as u32);
-        self.outside.join(parent != Some(daemon.setup().daemon));
+        self.outside.processes.join(&mut self.outside.files, parent != Some(daemon.setup().daemon));
         daemon.tell(&Record::Initialized { pid: self.pid });
         regrow_snapshot::launcher_gave(regrow_shm::Board::inherited().and_then(|it| it.input()), fd::OUTPUTS);
         self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
@@ -421,7 +428,9 @@ impl Runtime {
 
     /// `MPI_Wtime`. `None` if another thread's file call has to be replayed first.
     pub fn time(&mut self, wait: &mut Wait) -> Option<Duration> {
-        self.look_outside(false, |session| session.may_take(Step::Reading, wait).then(|| session.job_time()))
+        self.look_outside(false, |session| {
+            session.files().may_take(Step::Reading, wait).then(|| session.clocks().job_time())
+        })
     }
 
     /// A checkpoint can be taken before a session, and never inside one.
@@ -452,21 +461,22 @@ impl Runtime {
 
     #[inline]
     fn check_mappings(&mut self, may_have_received: bool) {
-        if self.outside.has_mappings() {
-            rarely(|| self.session(|session| session.check_mappings(may_have_received)));
+        if self.outside.files.has_mappings() {
+            rarely(|| self.session(|session| session.files().check_mappings(may_have_received)));
         }
     }
 
     pub fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
         let Runtime { ref mut engine, ref mut link, progress, has_joined, is_provisional, .. } = *self;
         let mut recorder = Recorder { engine, link, progress, has_joined, is_provisional };
-        let result = action(&mut Session { outside: &mut self.outside, recorder: &mut recorder });
+        let result = action(&mut self.outside.session(&mut recorder));
         self.note_outside_use(false);
         result
     }
 
     fn note_outside_use(&mut self, is_in_call: bool) {
-        let is_using = is_in_call || !self.has_joined || self.outside.may_change_unasked();
+        let is_using =
+            is_in_call || !self.has_joined || self.outside.files.may_change_unasked(&self.outside.processes);
         if let Some(daemon) = self.link.daemon() {
             daemon.note_outside_use(is_using);
         }
@@ -595,7 +605,7 @@ impl Runtime {
     #[inline]
     fn report_handlers(&mut self) {
         if regrow_interpose::has_handler_news() {
-            rarely(|| self.session(|session| session.report_handlers()));
+            rarely(|| self.session(|session| session.files().report_handlers()));
         }
     }
 
@@ -630,7 +640,7 @@ impl Runtime {
         let returned =
             returned.unwrap_or_else(|error| self.link.halt(format!("it cannot be checkpointed: {error}")));
         let is_restored = matches!(returned, Returned::Restored);
-        self.outside.has_writable_mapping &= !self.checkpointer.is_sound();
+        self.outside.files.has_writable_mapping &= !self.checkpointer.is_sound();
         // The link's memory did not come back, and every session uses it.
         if is_restored && let Link::Daemon(stale) = std::mem::replace(&mut self.link, Link::open()) {
             stale.discard_after_restore();
@@ -670,15 +680,15 @@ impl Runtime {
 
     #[inline(always)]
     fn attend_to_files(&mut self) {
-        if self.outside.needs_attention() {
-            rarely(|| self.look_outside(true, |session| session.prepare_to_communicate()));
+        if self.outside.files.needs_attention() {
+            rarely(|| self.look_outside(true, |session| session.files().prepare_to_communicate()));
         }
     }
 
     #[inline(always)]
     fn prepare_to_communicate(&mut self) {
         self.await_turns();
-        if self.outside.may_lose_children() {
+        if regrow_interpose::may_lose_children() {
             rarely(|| self.session(|session| session.look_for_vanished_children()));
             self.check_mappings(false);
         }

@@ -9,7 +9,7 @@ use crate::scenario::Scenario;
 use crate::world::{Fault, Incarnation, LEASE, Step};
 use crate::{arena, trap};
 use libc::*;
-use regrow_interpose::{Entrance, Outside, Patience, Session, Sleep};
+use regrow_interpose::{Entrance, Layer, Outside, Patience, Runtime, Session, Sleep};
 use regrow_shm::{Board, fd};
 use regrow_sys::{Kernel, Returned, Role, Syscall, failure};
 use std::cell::{Cell, RefCell};
@@ -35,7 +35,7 @@ pub fn incarnation() -> Incarnation {
 fn session<T>(action: impl FnOnce(&mut Session) -> T) -> T {
     RUNTIME.with_borrow_mut(|runtime| {
         let (outside, recorder) = runtime.as_mut().unwrap();
-        action(&mut Session { outside, recorder })
+        action(&mut outside.session(recorder))
     })
 }
 
@@ -107,12 +107,16 @@ fn begin_incarnation() {
 pub fn run(scenario: &Scenario) -> ! {
     let (rank, mut memory) = (incarnation().rank, Memory::default());
     begin_incarnation();
-    let outside = Outside::on(Box::new(LeasedModel), None, (rank as u32, scenario.programs.len() as u32));
+    let mut outside = Outside::new(None, (rank as u32, scenario.programs.len() as u32));
+    outside.files.set_kernel(Box::new(LeasedModel));
     RUNTIME.set(Some((outside, Receipts::default())));
     with_receipts(Receipts::inherit);
     session(|session| {
-        session.intercept_files(Entrance { enter, is_inside, before_sleep: || Sleep::AsAsked });
-        session.outside.join(false);
+        session.intercept_files(Entrance {
+            enter,
+            runtime: Runtime { is_inside, before_sleep: || Sleep::AsAsked },
+        });
+        session.processes.join(session.files, false);
     });
     let mut barriers = 0;
     for (action, expected) in scenario.programs[rank].iter().zip(&scenario.answers[rank]) {
@@ -159,7 +163,7 @@ fn check(action: &Action, answer: &str, expected: &str) {
 }
 
 fn meet(barrier: usize) {
-    session(|session| session.prepare_to_communicate());
+    session(|session| session.files().prepare_to_communicate());
     with_receipts(Receipts::save);
     with_world(|world| {
         let rank = &mut world.ranks[world.incarnations[me()].rank];
@@ -180,7 +184,7 @@ fn checkpoint() {
     }
     session(|session| {
         session.after_capture(is_restored);
-        is_restored.then(|| session.outside.join(false));
+        is_restored.then(|| session.processes.join(session.files, false));
     });
 }
 

@@ -5,12 +5,12 @@ use super::inherited::Offsets;
 use super::pipes::{self, Given};
 use super::printing;
 use super::trails::Trailhead;
-use crate::Session;
 use crate::files::Intent;
-use crate::files::turns::{self, Step};
+use crate::files::turns::Step;
 use crate::loan::has_descendants;
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::processes::Session;
+use crate::session::{Layer, Question};
+use crate::threads::Patience;
 use crate::time::Used;
 use regrow_sys::limits::imposed;
 use regrow_sys::role;
@@ -34,7 +34,7 @@ unsafe extern "C" fn system(command: *const c_char) -> c_int {
     // Before `MPI_Init` this may be a script, and the command the real rank.
     let recorded =
         |session: &mut Session| session.recorder.has_joined().then(|| session.run_command(text, run));
-    turns::enter_for(Step::Call, Patience::Endless, recorded).flatten().unwrap_or_else(run)
+    Session::enter_for(Step::Call, Patience::Endless, recorded).flatten().unwrap_or_else(run)
 }
 
 type Words = *const *const c_char;
@@ -47,7 +47,7 @@ fn vouch_for(words: impl Iterator<Item = *const c_char>) {
         // SAFETY: the callers pass the strings of a command.
         let strings = words.flat_map(|word| unsafe { CStr::from_ptr(word) }.to_bytes_with_nul());
         let question = Question::new(libc::SYS_execveat, &Vec::from_iter(strings.copied()));
-        threads::enter(Patience::Endless, |session| {
+        Session::enter(Patience::Endless, |session| {
             session.recorder.has_joined().then(|| session.remember(question, |_| ()))
         });
     }
@@ -96,24 +96,25 @@ impl Session<'_> {
     fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {
         let question = Question::new(libc::SYS_execve, command);
         let Intent { before: (is_unseen, head), in_doubt } = self
-            .intend(question, |session| (pipes::has_unrecorded(Given::Inheritable), session.new_trailhead()));
+            .files()
+            .intend(question, |session| (pipes::has_unrecorded(Given::Inheritable), Trailhead::new(session)));
         if in_doubt && is_unseen {
-            self.halt_for_unseen_exchange();
+            self.files().halt_for_unseen_exchange();
         } else if pipes::hand_over(in_doubt, Given::Inheritable).is_none() && !in_doubt {
-            self.halt_for_child();
+            self.files().halt_for_child();
         }
-        let (mut lent, mut printed) = (self.lend_files(), None);
+        let (mut lent, mut printed) = (self.files().lend_files(), None);
         let mut offsets = Offsets::share();
         let (status, used) = self.remember(question, |session| {
             if in_doubt {
                 session.prepare_to_run_again(command, head);
                 // Real files have just taken the places of those of replay.
-                (lent, offsets) = (session.lend_files(), Offsets::share());
+                (lent, offsets) = (session.files().lend_files(), Offsets::share());
             }
-            session.require_inherited_files();
+            session.files().require_inherited_files();
             session.give_trail(lent.family, head, in_doubt);
             let mut diverted = printing::divert();
-            let loan = session.await_lease_for_child();
+            let loan = session.files().await_lease_for_child();
             let before = Used::in_kernel();
             let status = diverted.during(|| imposed(libc::SYS_clone, run));
             drop(loan);
@@ -127,18 +128,18 @@ impl Session<'_> {
             (status, Used::in_kernel().since(before))
         });
         let is_live = printed.is_some();
-        self.outside.clocks.reaped.add(used);
-        self.take_back_files(question, is_live.then_some(&lent));
+        self.clocks.reaped.add(used);
+        self.files().take_back_files(question, is_live.then_some(&lent));
         self.take_back_descriptors(question, is_live.then_some(&offsets));
         self.print_for_child(question, printed);
         self.take_back_trail(lent.family);
-        self.lower_fence_of_commands();
+        self.files().lower_fence_of_commands();
         status
     }
 
     /// Replay has ended within the command, and has left the rank no other child.
     fn prepare_to_run_again(&mut self, command: &[u8], head: Option<Trailhead>) {
-        if let Err(deed) = self.require_no_trace(head.map(|it| it.home)) {
+        if let Err(deed) = self.files().require_no_trace(head.map(|it| it.home)) {
             self.recorder.halt(format!(
                 "it failed while it was running the command `{}`, and how far that got cannot be known{}",
                 String::from_utf8_lossy(command),

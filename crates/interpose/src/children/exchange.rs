@@ -2,8 +2,9 @@
 
 use crate::files::MOST_RECORDED;
 use crate::files::pipes::{Kind, buffers};
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::processes::Session;
+use crate::session::{Layer, Question};
+use crate::threads::Patience;
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_sys::masks::mask_signals;
@@ -45,8 +46,8 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     if kind == Kind::Write {
         asked.extend(parts.concat());
         // The child may act on what it is told.
-        threads::enter(Patience::Endless, |session| {
-            session.settle();
+        Session::enter(Patience::Endless, |session| {
+            session.files().settle();
             if !is_replayed {
                 session.recorder.await_lease();
             }
@@ -75,18 +76,18 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     // The order of an epoll's events depends on those that replay has left out, so it is not asked again.
     let is_skipped = is_replayed
         || kind == Kind::Epoll
-            && threads::enter(Patience::Endless, |session| session.recorder.is_replaying_receipts())?;
+            && Session::enter(Patience::Endless, |session| session.recorder.is_replaying_receipts())?;
     let held = (kind == Kind::Write).then(HeldSignal::begin);
     // This may wait for long, and another thread may need a session before the child can go on.
     let made = (!is_skipped).then(|| make(&mut bytes));
-    let recorded = threads::enter(Patience::Endless, |session| {
+    let recorded = Session::enter(Patience::Endless, |session| {
         let question = Question::new(call.number, &asked);
-        if kind == Kind::Read && std::mem::take(&mut session.outside.children.is_unheard) {
+        if kind == Kind::Read && std::mem::take(&mut session.processes.children.is_unheard) {
             return (session.remember_first_read(question, &mut bytes, made), false);
         }
         session.remember_filling(question, &mut bytes, |session, bytes| {
             if is_replayed {
-                session.halt_for_child();
+                session.files().halt_for_child();
             }
             let result = made.unwrap_or_else(|| make(bytes));
             let is_broken = result < room as i64 && held.as_ref().is_some_and(HeldSignal::is_pending);
@@ -108,7 +109,7 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     Some(result)
 }
 
-impl crate::Session<'_> {
+impl Session<'_> {
     /// Python learns of a child's `exec` from the end of a pipe. That costs no receipt, so the child can still be started anew.
     fn remember_first_read(
         &mut self,
@@ -116,12 +117,14 @@ impl crate::Session<'_> {
         bytes: &mut [u8],
         made: Option<Returned>,
     ) -> Returned {
-        self.outside.files.note_news();
+        self.files.note_news();
         match self.recorder.recall() {
             Recalled::Missed => 0,
-            Recalled::Found(outcome) => question.decode(&outcome, bytes).unwrap_or_else(|| self.stray()),
+            Recalled::Found(outcome) => {
+                question.decode(&outcome, bytes).unwrap_or_else(|| self.files().stray())
+            }
             Recalled::Live => {
-                let result = made.unwrap_or_else(|| self.halt_for_child());
+                let result = made.unwrap_or_else(|| self.files().halt_for_child());
                 self.recorder
                     .note((result != 0).then(|| question.encode(&result, &bytes[..result.max(0) as usize])));
                 result

@@ -2,9 +2,9 @@
 //! system's, and the rank's stack. Each is a receipt, and replay puts it back.
 
 use super::pipes;
-use crate::Session;
 use crate::files::{self, MOST_RECORDED};
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
 use libc::{SYS_getdents64, SYS_lseek, SYS_read};
 use regrow_sys::process::thread;
@@ -83,11 +83,11 @@ pub fn use_shared_offset(call: Syscall) -> Option<Returned> {
     }
     HAS_USED_SHARED.store(true, Relaxed);
     let record = |call: Syscall| {
-        threads::enter(Patience::Endless, |session| {
+        Session::enter(Patience::Endless, |session| {
             let (question, mut is_live) = (Question::about(SYS_lseek, fd as usize), false);
             let result = match call.number {
                 SYS_lseek => session.remember(question, |_| call.execute()),
-                _ => session.observe_counted(call, 1),
+                _ => session.files().observe_counted(call, 1),
             };
             // The rank may go on alone from here, if only a process in the background had it too.
             let offset = session.remember(question, |_| {
@@ -172,11 +172,11 @@ fn refill(fd: RawFd, capacity: usize, bytes: &[u8]) -> Result<()> {
 impl Session<'_> {
     /// A child has ended. `offsets` is `None` if an earlier incarnation ran it.
     pub(super) fn take_back_descriptors(&mut self, question: Question, offsets: Option<&Offsets>) {
-        let children = &self.outside.children;
-        let is_last = !children.has_unreaped() && !children.has_descendants;
+        let children = &self.processes.children;
+        let is_last = !children.has_unreaped() && !self.files.has_descendants;
         let mut contents = Vec::new();
         let (moved, ends, is_whole) = self.remember(question, |session| {
-            let offsets = offsets.unwrap_or_else(|| session.halt_for_child());
+            let offsets = offsets.unwrap_or_else(|| session.files().halt_for_child());
             let mut end = |fd| {
                 let (flags, (capacity, bytes)) = (rustix::fs::fcntl_getfl(borrow(fd))?, look_into(fd)?);
                 contents.extend_from_slice(&bytes);
@@ -188,13 +188,13 @@ impl Session<'_> {
         });
         let is_replayed = offsets.is_none();
         if is_replayed && !is_whole {
-            self.halt_for_unseen_exchange();
+            self.files().halt_for_unseen_exchange();
         }
         contents.resize(ends.iter().map(|end| end.3).sum(), 0);
         for piece in contents.chunks_mut(MOST_RECORDED) {
             self.remember_filling(question, piece, |session, piece| {
                 if is_replayed {
-                    session.halt_for_child();
+                    session.files().halt_for_child();
                 }
                 ((), piece.len())
             });
@@ -212,7 +212,7 @@ impl Session<'_> {
             });
             let seek = |(fd, offset)| rustix::fs::seek(borrow(fd), SeekFrom::Start(offset)).map(drop);
             if refilled.and_then(|()| moved.into_iter().try_for_each(seek)).is_err() {
-                self.halt_for_unseen_exchange();
+                self.files().halt_for_unseen_exchange();
             }
         }
         if is_last {

@@ -22,11 +22,11 @@ pub use inherited::use_shared_offset;
 pub use printing::print_before_abort;
 pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
-use crate::Session;
 use crate::family::UNREAPED;
 use crate::files::{Intent, Lent};
-use crate::loan::{Loan, has_descendants, is_alive};
-use crate::session::Question;
+use crate::loan::{Loan, is_alive};
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
 use inherited::{Frames, Offsets};
 use libc::*;
@@ -71,8 +71,6 @@ pub struct Children {
     trailed: Option<u64>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
-    /// A process that descends from the rank was alive when it last looked.
-    pub(crate) has_descendants: bool,
 }
 
 struct Child {
@@ -141,7 +139,7 @@ pub fn start(call: Syscall, stack: usize) -> Start {
             let start = |session: &mut Session| {
                 (!IS_STARTING.load(Acquire)).then(|| session.start_child(call, stack, origin, None))
             };
-            match threads::enter(Patience::Endless, start) {
+            match Session::enter(Patience::Endless, start) {
                 None => return Start::Unrecorded,
                 Some(Some(Start::Replayed(pid @ 1..))) if origin.is_compared() => return rehearse(call, pid),
                 Some(Some(start)) => return start,
@@ -171,8 +169,8 @@ impl Origin {
 
 fn rehearse(call: Syscall, pid: Returned) -> Start {
     let Rehearsed::Command(command) = rehearsal::rehearse(call) else { return Start::Replayed(0) };
-    threads::enter(Patience::Endless, |session| {
-        session.outside.children.unreaped.entry(pid as i32).and_modify(|it| it.command = Some(command));
+    Session::enter(Patience::Endless, |session| {
+        session.processes.children.unreaped.entry(pid as i32).and_modify(|it| it.command = Some(command));
     });
     Start::Replayed(pid)
 }
@@ -201,8 +199,8 @@ pub fn begin_unseen_shell() {
 }
 
 pub fn started(result: Returned) {
-    threads::enter(Patience::Endless, |session| {
-        let children = &mut session.outside.children;
+    Session::enter(Patience::Endless, |session| {
+        let children = &mut session.processes.children;
         let ((diverted, lent), (offsets, frames)) =
             (std::mem::take(&mut children.starting), std::mem::take(&mut children.before_start));
         let (is_repeatable, command) = (children.is_repeatable, children.is_compared.then_some(None));
@@ -227,24 +225,24 @@ pub fn started(result: Returned) {
 /// The system calls that end this program. The caller makes them afterwards.
 pub fn leave(call: Syscall) -> Option<Returned> {
     let leave = |session: &mut Session| {
-        let unreaped: Vec<i32> = session.outside.children.unreaped.keys().copied().collect();
+        let unreaped: Vec<i32> = session.processes.children.unreaped.keys().copied().collect();
         if !unreaped.is_empty() {
             // Going live shows whether the first time got this far.
             session.remember(Question::about(SYS_exit_group, 1), |_| ());
             unreaped.into_iter().for_each(|pid| session.bury_child(pid));
         }
         // A replay may come this far without going live, though the predecessor's descendants have died with it.
-        if session.outside.children.has_descendants && session.outside.files.is_detached() {
-            session.halt_for_child();
+        if session.files.has_descendants && session.files.is_detached() {
+            session.files().halt_for_child();
         }
-        session.settle();
-        session.delete_all_hidden();
-        session.require_no_late_call(true);
+        session.files().settle();
+        session.files().delete_all_hidden();
+        session.files().require_no_late_call(true);
         if call.number != SYS_exit_group && !session.recorder.has_joined() {
             session.become_script();
         }
-        session.release_all_locks();
-        session.outside.children.has_left = session.recorder.has_joined();
+        session.files().release_all_locks();
+        session.processes.children.has_left = session.recorder.has_joined();
         if call.number != SYS_exit_group && session.recorder.has_joined() {
             session.become_another_program(call);
         } else {
@@ -258,7 +256,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         threads::begin_exit();
     }
     let deadline = regrow_shm::clock() + EXIT_PATIENCE;
-    while threads::enter(Patience::Brief, leave).is_none() && call.number == SYS_exit_group {
+    while Session::enter(Patience::Brief, leave).is_none() && call.number == SYS_exit_group {
         if !is_awaited || threads::is_inside() || regrow_shm::clock() > deadline {
             crate::script::leave_unrecorded();
             break;
@@ -275,12 +273,12 @@ pub fn address(call: Syscall) -> Option<Returned> {
     {
         return None;
     }
-    threads::enter(Patience::Endless, |session| {
+    Session::enter(Patience::Endless, |session| {
         // After a restore that id is a stranger's, or nobody's.
-        if call.number == SYS_kill && session.outside.ended_children().contains(&call.int(0)) {
+        if call.number == SYS_kill && session.processes.ended_children().contains(&call.int(0)) {
             return Some(0);
         }
-        let is_child = session.outside.children.unreaped.contains_key(&call.int(0).wrapping_abs());
+        let is_child = session.processes.children.unreaped.contains_key(&call.int(0).wrapping_abs());
         let make = |_: &mut Session| crate::identity::show_group(call, call.execute());
         is_child.then(|| session.remember(Question::about(call.number, call.args[0]), make))
     })?
@@ -316,7 +314,7 @@ impl Session<'_> {
         let runs_beside = is_a_copy && flags_of(call) & CLONE_VM != 0;
         let runs_program = matches!(origin, Origin::Fork | Origin::Vfork);
         if runs_program {
-            self.share_semaphores();
+            self.files().share_semaphores();
         }
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
@@ -325,38 +323,38 @@ impl Session<'_> {
             return Start::Unrecorded;
         }
         let Intent { before: (is_unseen, head), in_doubt } =
-            self.intend(Question::about(START, 0), |session| {
+            self.files().intend(Question::about(START, 0), |session| {
                 // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
                 session.recorder.await_lease();
                 // A child that runs beside the rank in its memory may store there at any time.
                 let is_unseen = runs_beside
-                    || runs_program && session.outside.files.semaphores.are_any_own()
+                    || runs_program && session.files.semaphores.are_any_own()
                     || pipes::has_unrecorded(Given::Any)
                     || shares_memory(is_a_copy, &session.scratch_inodes());
-                (is_unseen, first.or_else(|| session.new_trailhead()))
+                (is_unseen, first.or_else(|| Trailhead::new(session)))
             });
         if !in_doubt {
-            pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
-            self.require_inherited_files();
-            self.outside.children.starting = (printing::divert(), self.lend_files());
-            self.give_trail(self.outside.children.starting.1.family, head, first.is_some());
-            self.outside.children.loan = self.await_lease_for_child();
+            pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.files().halt_for_child());
+            self.files().require_inherited_files();
+            self.processes.children.starting = (printing::divert(), self.files().lend_files());
+            self.give_trail(self.processes.children.starting.1.family, head, first.is_some());
+            self.processes.children.loan = self.files().await_lease_for_child();
             if runs_beside {
                 let board = Role::Child.board();
                 crate::unwatched::note_deed(&board, "started a process that runs beside it in its memory");
             }
-            self.outside.children.is_repeatable = head.is_some();
-            self.outside.children.is_compared = origin.is_compared();
+            self.processes.children.is_repeatable = head.is_some();
+            self.processes.children.is_compared = origin.is_compared();
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
-            self.outside.children.before_start = (Offsets::share(), frames);
+            self.processes.children.before_start = (Offsets::share(), frames);
             // Replay takes both receipts of a start at once, so no look at the mappings may come between them.
-            self.outside.files.has_learnt = false;
+            self.files.has_learnt = false;
             IS_RANKS_IMAGE.store(true, Relaxed);
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }
         if is_unseen {
-            self.halt_for_unseen_exchange();
+            self.files().halt_for_unseen_exchange();
         }
         // No parent is given zero, so that stands for a start whose result was lost.
         let (result, changes): (Returned, Vec<_>) = self.remember(Question::about(START, 1), |session| {
@@ -383,7 +381,7 @@ impl Session<'_> {
                 command: origin.is_compared().then_some(None),
             },
         );
-        self.outside.files.expect_attaching();
+        self.files.expect_attaching();
         Start::Replayed(result)
     }
 
@@ -393,9 +391,11 @@ impl Session<'_> {
         let question = Question::about(START, 2);
         match self.recorder.recall() {
             Recalled::Missed => return false,
-            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+            Recalled::Found(outcome) => {
+                question.decode(&outcome, &mut []).unwrap_or_else(|| self.files().stray())
+            }
             Recalled::Live => {
-                self.attach();
+                self.files().attach();
                 self.require_repeatable_child(head);
                 self.recorder.note(Some(question.encode(&(), &[])));
             }
@@ -404,14 +404,14 @@ impl Session<'_> {
     }
 
     fn require_repeatable_child(&mut self, head: Option<Trailhead>) {
-        if self.require_no_trace(head.map(|it| it.home)).is_err() {
-            self.halt_for_child();
+        if self.files().require_no_trace(head.map(|it| it.home)).is_err() {
+            self.files().halt_for_child();
         }
     }
 
     /// Nothing is recorded from here on, so it must happen only once.
     fn become_another_program(&mut self, call: Syscall) {
-        if self.intend(Question::about(SYS_execve, 1), |_| ()).in_doubt {
+        if self.files().intend(Question::about(SYS_execve, 1), |_| ()).in_doubt {
             self.recorder.halt(
                 "it failed after it had called `exec`, and how far the new program got cannot be known. Run \
                  that with `system` instead"
@@ -420,8 +420,8 @@ impl Session<'_> {
         }
         self.leave_script_behind();
         // `execvp` tries one path after another, and the loan for the last must not end this one.
-        self.outside.children.loan = None;
-        self.outside.children.loan = self.await_lease_for_child();
+        self.processes.children.loan = None;
+        self.processes.children.loan = self.files().await_lease_for_child();
         let board = Role::Child.board();
         crate::unwatched::before(&board, call);
         crate::undoing::others::keep_for(&board, call);
@@ -429,21 +429,21 @@ impl Session<'_> {
 
     fn adopt_child(&mut self, result: Returned, child: Child) {
         if result > 0 {
-            if self.outside.children.zombies.forget(result as i32) {
+            if self.processes.children.zombies.forget(result as i32) {
                 crate::doubt::note(
                     "has started a child with the id of an earlier one, for which it has not waited",
                 );
             }
             waiting::note_starter();
-            self.outside.children.is_unheard = true;
-            self.outside.children.unreaped.insert(result as i32, child);
-            UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
+            self.processes.children.is_unheard = true;
+            self.processes.children.unreaped.insert(result as i32, child);
+            UNREAPED.store(self.processes.children.unreaped.len(), Relaxed);
         }
     }
 
     fn bury_child(&mut self, pid: i32) {
-        let Some(child) = self.outside.children.unreaped.remove(&pid) else { return };
-        UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
+        let Some(child) = self.processes.children.unreaped.remove(&pid) else { return };
+        UNREAPED.store(self.processes.children.unreaped.len(), Relaxed);
         let question = Question::about(SYS_wait4, pid as usize);
         self.require_trail_followed(child.lent.family);
         if let Some(rehearsed) = child.command {
@@ -456,46 +456,10 @@ impl Session<'_> {
                 );
             }
         }
-        self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
+        self.files().take_back_files(question, child.printed.is_some().then_some(&child.lent));
         self.take_back_descriptors(question, child.offsets.as_ref());
         self.print_for_child(question, child.printed);
         self.take_back_trail(child.lent.family);
-        self.lower_fence_of_commands();
-    }
-
-    /// Replay has ended.
-    pub(crate) fn require_children(&mut self) {
-        if self.outside.children.has_replayed() || self.outside.children.has_descendants {
-            self.halt_for_child();
-        }
-    }
-
-    /// Live, before a capture. What a process in the background has written is synced once it has ended.
-    pub(crate) fn look_for_descendants(&mut self) {
-        if !self.outside.children.has_descendants {
-            return;
-        } else if !has_descendants() {
-            crate::files::sync_for_others();
-            self.outside.children.has_descendants = false;
-        }
-        self.end_claims_of_children();
-    }
-
-    pub(crate) fn halt_for_unseen_exchange(&mut self) -> ! {
-        self.recorder.halt(
-            "it shared memory, a socket or an eventfd with a child process, or used a pipe to one from a second thread \
-             or with `splice` or `EPOLLONESHOT`, or read a system file that it shared with one other than by `read` on the \
-             main thread. That was not recorded, and nor is a pseudo-terminal. \
-             Read and write pipes on the main thread, or use files"
-                .into(),
-        )
-    }
-
-    pub(crate) fn halt_for_child(&mut self) -> ! {
-        self.recorder.halt(
-            "it failed while a child process was running, and how far that got cannot be known. Run such \
-             programs before or after the job, or wait for them as soon as they are started"
-                .into(),
-        )
+        self.files().lower_fence_of_commands();
     }
 }

@@ -4,6 +4,8 @@ use super::exchange::exchange;
 use crate::files;
 pub use crate::files::pipes::*;
 use crate::files::turns::{self, Ask};
+use crate::processes::Session;
+use crate::session::Layer;
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::{Returned, Syscall, failure};
@@ -105,7 +107,9 @@ fn peek_for_logs(call: Syscall) -> Option<Returned> {
     let mut bytes = vec![0; result.max(0) as usize];
     rustix::io::read(reader, &mut bytes).ok()?;
     drop(writer);
-    turns::enter(Ask::Descriptor(call.int(1)), |session| session.write_for_program(call.int(1), &bytes))?;
+    turns::enter(Ask::Descriptor(call.int(1)), |session| {
+        session.files().write_for_program(call.int(1), &bytes)
+    })?;
     Some(result)
 }
 
@@ -120,7 +124,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
         }
         // What such a thread goes on to read is recorded.
         _ if !threads::is_recorded_thread() => fds.retain(|&fd| !is_input(fd)),
-        _ => _ = threads::enter(Patience::Endless, |session| session.catch_up_with_stdin()),
+        _ => _ = Session::enter(Patience::Endless, |session| session.files().catch_up_with_stdin()),
     }
     let is_replayed = fds.iter().any(|&fd| state(fd) == REPLAYED)
         || fds.iter().any(|&fd| state(fd) == RECORDED_EPOLL) && all(REPLAYED).next().is_some();
@@ -130,7 +134,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
         if can_record {
             return exchange(call, kind, &fds, is_replayed);
         } else if is_replayed {
-            threads::enter(Patience::Endless, |session| session.halt_for_unseen_exchange());
+            Session::enter(Patience::Endless, |session| session.files().halt_for_unseen_exchange());
         }
         miss_a_call();
         return None;
@@ -144,7 +148,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
         }
         COPIED if kind == Kind::Write || is_vector_for_logs(call) => {
             let bytes = call.bytes_written();
-            turns::enter(Ask::Descriptor(fd), |session| session.write_for_program(fd, &bytes))?;
+            turns::enter(Ask::Descriptor(fd), |session| session.files().write_for_program(fd, &bytes))?;
             Some(bytes.len() as i64)
         }
         _ => None,

@@ -6,9 +6,9 @@
 
 use super::pipes;
 use super::relay::Relay;
-use crate::Session;
 use crate::files::{open_descriptors, replace_descriptor};
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use regrow_sys::borrow;
 use rustix::fs::FileType;
 use rustix::io::{fcntl_dupfd_cloexec, fcntl_getfd};
@@ -108,7 +108,7 @@ impl Session<'_> {
     /// `printed` is `None` if an earlier incarnation ran the child.
     pub(super) fn print_for_child(&mut self, question: Question, mut printed: Option<Printed>) {
         let outputs = self.remember(question, |session| {
-            let printed = printed.as_mut().unwrap_or_else(|| session.halt_for_child());
+            let printed = printed.as_mut().unwrap_or_else(|| session.files().halt_for_child());
             let describe =
                 |relay: &mut Relay| (relay.finish(), lasting_output(relay), relay.is_copied_to_logs);
             printed.each_mut().map(|relay| relay.as_mut().map(describe))
@@ -123,17 +123,20 @@ impl Session<'_> {
                         (),
                         relay
                             .as_ref()
-                            .unwrap_or_else(|| session.halt_for_child())
+                            .unwrap_or_else(|| session.files().halt_for_child())
                             .read_at(piece, start as u64),
                     )
                 });
                 if is_copied_to_logs {
-                    self.write_logs(&piece);
+                    self.files().write_logs(&piece);
                 }
-                let fd =
-                    relay.as_ref().map(Relay::output).or(lasting).unwrap_or_else(|| self.halt_for_child());
+                let fd = relay
+                    .as_ref()
+                    .map(Relay::output)
+                    .or(lasting)
+                    .unwrap_or_else(|| self.files().halt_for_child());
                 self.before_feeding(lasting.unwrap_or(fd));
-                self.write_for_program(fd, &piece);
+                self.files().write_for_program(fd, &piece);
             }
             if relay.is_some_and(Relay::pass_on_the_rest) && is_copied_to_logs {
                 self.recorder.warn(

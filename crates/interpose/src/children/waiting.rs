@@ -1,9 +1,9 @@
 //! `wait4` and `waitid`. How a child ended is a receipt.
 
 use super::zombies::{self, Ending};
-use crate::Session;
 use crate::family::UNREAPED;
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
 use crate::time::Used;
 use libc::*;
@@ -104,7 +104,7 @@ impl Session<'_> {
     ///
     /// Timing decides when this is called. That is safe only because a replay from an earlier checkpoint halts at its receipts.
     pub fn bury_vanished_children(&mut self) -> bool {
-        let (own, children) = (real_pid() as u32, &mut self.outside.children);
+        let (own, children) = (real_pid() as u32, &mut self.processes.children);
         let listed = procfs::read(own, &format!("task/{own}/children"));
         for pid in show(&listed).split_whitespace().filter_map(|it| it.parse().ok()) {
             let is_unknown = !children.unreaped.contains_key(&pid) && REAPER.load(Relaxed) == NOBODY;
@@ -121,7 +121,9 @@ impl Session<'_> {
         let question = Question::about(SYS_waitid, usize::MAX);
         let vanished = match self.recorder.recall() {
             Recalled::Missed => return,
-            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+            Recalled::Found(outcome) => {
+                question.decode(&outcome, &mut []).unwrap_or_else(|| self.files().stray())
+            }
             Recalled::Live => {
                 let vanished = self.vanished_children();
                 // Nothing need wait for this miss. A successor that lacks it also lacks the child's end, and halts.
@@ -143,10 +145,10 @@ impl Session<'_> {
         for (pid, ending) in vanished {
             self.bury_child(pid);
             if let Some(ending) = ending {
-                self.outside.children.zombies.insert(pid, ending);
+                self.processes.children.zombies.insert(pid, ending);
             }
         }
-        self.prepare_to_communicate();
+        self.files().prepare_to_communicate();
         true
     }
 
@@ -156,7 +158,7 @@ impl Session<'_> {
             // A handler could reap it unseen.
             Ok(ending) => ending.filter(|_| REAPER.load(Relaxed) == NOBODY).map(|it| (pid, Some(it))),
         };
-        let own = self.outside.children.unreaped.iter().filter(|(_, child)| child.printed.is_some());
+        let own = self.processes.children.unreaped.iter().filter(|(_, child)| child.printed.is_some());
         let vanished = Vec::from_iter(own.filter_map(|(&pid, _)| if_ended(pid)));
         if WAITS.load(SeqCst) == 0 { vanished } else { Vec::new() }
     }
@@ -168,8 +170,8 @@ fn wait_and_record(call: Syscall) -> Option<Returned> {
     let has_news = |result: Returned| result > 0 || result == 0 && !is_wait4;
     let mut filled = [0; INFO + USAGE];
 
-    let (is_replayed, known) = threads::enter(Patience::Endless, |session| {
-        let children = &session.outside.children;
+    let (is_replayed, known) = Session::enter(Patience::Endless, |session| {
+        let children = &session.processes.children;
         (children.has_replayed(), children.zombies.answer(call, &mut filled))
     })?;
     // This may wait for long, and another thread may need a session before the child can end.
@@ -182,16 +184,16 @@ fn wait_and_record(call: Syscall) -> Option<Returned> {
                 .execute()
         })
     });
-    threads::enter(Patience::Endless, |session| {
+    Session::enter(Patience::Endless, |session| {
         let question = Question::about(call.number, call.args[0] as u32 as usize);
         let result = session.remember_filling(question, &mut filled, |session, filled| {
-            let result = made.unwrap_or_else(|| session.halt_for_child());
+            let result = made.unwrap_or_else(|| session.files().halt_for_child());
             (result, if has_news(result) { filled.len() } else { 0 })
         });
         if result == failure(ECHILD) && is_wait4 {
             // A program that ignores `SIGCHLD` learns in this way that its children have ended.
             let is_meant = |&pid: &i32| [-1, pid].contains(&call.int(0));
-            let ended = Vec::from_iter(session.outside.children.unreaped.keys().copied().filter(is_meant));
+            let ended = Vec::from_iter(session.processes.children.unreaped.keys().copied().filter(is_meant));
             ended.into_iter().for_each(|pid| session.bury_child(pid));
         }
         if !has_news(result) {
@@ -212,9 +214,9 @@ fn wait_and_record(call: Syscall) -> Option<Returned> {
             )
         };
         if has_ended {
-            session.outside.clocks.reaped.add(Used::from_bytes(usage));
+            session.clocks.reaped.add(Used::from_bytes(usage));
             session.bury_child(pid);
-            session.outside.children.zombies.reap(pid);
+            session.processes.children.zombies.reap(pid);
         }
         result
     })

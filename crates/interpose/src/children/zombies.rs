@@ -4,7 +4,7 @@
 //! answers the program's wait whenever that comes. The kernel keeps the child until then, so that no other gets its id.
 
 use super::waiting::{CODE, INFO, USAGE};
-use crate::Outside;
+use crate::processes::Processes;
 use libc::*;
 use regrow_sys::{Returned, Syscall, raw};
 use std::collections::BTreeMap;
@@ -81,7 +81,7 @@ impl Zombies {
     }
 }
 
-impl Outside {
+impl Processes {
     /// The children that a checkpoint can do without.
     pub fn ended_children(&self) -> Vec<i32> {
         self.children.zombies.0.keys().copied().collect()

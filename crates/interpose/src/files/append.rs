@@ -17,8 +17,7 @@ use super::late::MOST_SOUGHT;
 use super::late::effects::State;
 use super::location::refresh;
 use super::reopening::{reopen, with_own};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Question, Session};
 use regrow_shm::clock;
 use regrow_sys::limits::{lift_limits, repeat_signal};
 use regrow_sys::process::sleep;
@@ -54,7 +53,7 @@ impl Session<'_> {
         let whole = [Claim::whole(self.key_of(fd), Action::Write)];
         let Intent { before: (since, size), in_doubt } =
             self.announce(asked, |session| session.end_of_file(fd), |_| whole.to_vec());
-        let found = &self.outside.files.table[fd].found;
+        let found = &self.files.table[fd].found;
         let action =
             |bytes: &[u8]| Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
         let claim = Claim { key: found.at.key(), range: size..u64::MAX, action: action(bytes) };
@@ -78,7 +77,7 @@ impl Session<'_> {
                 session.end_turn_to_append(claim.key);
             }
             // An NFS client chooses the place itself. Others may not learn where their bytes landed, and claim only the bounds.
-            let knows_place = session.outside.files.table[fd].found.at.host.is_some()
+            let knows_place = session.files.table[fd].found.at.host.is_some()
                 || system_of(borrow(fd)) == Ok(libc::NFS_SUPER_MAGIC);
             let range = match knows_place {
                 true => place.clone(),
@@ -96,7 +95,7 @@ impl Session<'_> {
             repeat_signal(result, u64::MAX);
         }
         self.put_off_sync(fd);
-        let (files, landed) = (&mut self.outside.files, &bytes[..result.max(0) as usize]);
+        let (files, landed) = (&mut self.files, &bytes[..result.max(0) as usize]);
         let found = &mut files.table[fd].found;
         files.remade.note_append(found.at.id, end.saturating_sub(landed.len() as u64), landed);
         if result > 0 {
@@ -113,7 +112,7 @@ impl Session<'_> {
 
     /// Whether the file is on NFS, and ranks on other machines may append to it too.
     fn appends_from_any_machine(&self, fd: RawFd) -> bool {
-        let files = &self.outside.files;
+        let files = &self.files;
         files.own_disk.spans_hosts && files.claims.is_remote && self.is_uncached(fd)
     }
 
@@ -131,7 +130,7 @@ impl Session<'_> {
             return (made.len as i64, place);
         }
         self.begin_append(fd, &bytes[made.len..], claim, has_turn);
-        let flag = (self.outside.files.table[fd].found.flags & libc::O_APPEND == 0).then_some(true);
+        let flag = (self.files.table[fd].found.flags & libc::O_APPEND == 0).then_some(true);
         let written = self.write_leased(fd, &bytes[made.len..], None, flag);
         if written < 0 && self.is_uncached(fd) && !super::nfs::is_deleted_on_server(fd) {
             self.halt_if_outage(fd, written);
@@ -140,7 +139,7 @@ impl Session<'_> {
         if made.len == 0 {
             return (written, reached.saturating_sub(written.max(0) as u64)..reached);
         } else if written < 0 || reached != place.end + written as u64 {
-            let name = self.outside.files.table[fd].name();
+            let name = self.files.table[fd].name();
             self.recorder.halt(format!(
                 "it failed half way through appending to {name}, and the rest can no longer follow that"
             ));
@@ -151,10 +150,10 @@ impl Session<'_> {
     /// Claims the append, from where the file is known to have reached.
     fn begin_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, has_turn: bool) {
         self.await_lease_to_append(fd, bytes);
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         files.claims.subject.clone_from(&files.table[fd].found.at);
         loop {
-            let has_waited = has_turn && self.outside.files.appenders.is_shared(claim.key);
+            let has_waited = has_turn && self.files.appenders.is_shared(claim.key);
             let end = if has_waited { self.end_of_file(fd) } else { claim.range.start };
             self.claim(Stage::Begun, vec![Claim { range: end..u64::MAX, ..claim.clone() }], None);
             if !has_turn || self.confirm_turn(claim) {
@@ -166,7 +165,7 @@ impl Session<'_> {
     /// A call that has not been `made` may yet land at any later end. But one that has found its end keeps to that, and an NFS
     /// client sends it, perhaps twice, as a write at the end that it knows.
     fn note_append_in_flight(&mut self, fd: RawFd, made: Copy, own: &Claim, bytes: &[u8], since: Tick) {
-        let (at, is_on_nfs) = (self.outside.files.table[fd].found.at.clone(), self.is_uncached(fd));
+        let (at, is_on_nfs) = (self.files.table[fd].found.at.clone(), self.is_uncached(fd));
         if made.len < bytes.len() {
             let state = State::Append(own.range.start, bytes[..bytes.len().min(MOST_SOUGHT)].into());
             self.note_call_since(Some(since), &at, own, state);
@@ -177,7 +176,7 @@ impl Session<'_> {
                 Claim { key: at.key(), range: start..start + bytes.len() as u64, action: Action::Write };
             if self.note_call_since(Some(since), &at, &claim, State::Bytes(start, bytes.into())) {
                 // A neighbour's append may have moved that end.
-                self.outside.files.remade.is_due = ![start, claim.range.end].contains(&self.end_of_file(fd));
+                self.files.remade.is_due = ![start, claim.range.end].contains(&self.end_of_file(fd));
             }
         }
     }
@@ -189,7 +188,7 @@ impl Session<'_> {
     }
 
     fn end_of_file(&mut self, fd: RawFd) -> u64 {
-        let is_remote = self.outside.files.table[fd].found.at.host.is_none();
+        let is_remote = self.files.table[fd].found.at.host.is_none();
         self.wait_out("find the end of a file", |_| {
             true_size_where(borrow(fd), is_remote)
                 .or_else(|errno| if super::nfs::is_deleted_on_server(fd) { Ok(0) } else { Err(errno) })
@@ -198,7 +197,7 @@ impl Session<'_> {
 
     /// What an earlier incarnation appended of `bytes`.
     fn find_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, since: Tick) -> Copy {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let (doing, is_shared) = (format!("appending to {}", file.name()), file.found.at.host.is_none());
         let reading = format!("read {}, to see how far it had got in appending", file.name());
         self.await_proof(&doing, |session| {
@@ -220,7 +219,7 @@ impl Session<'_> {
 
     /// The launcher's note on the file, if it prints there.
     fn note_of_launcher(&mut self, fd: RawFd) -> Option<Vec<u8>> {
-        let name = Printed::name(self.outside.files.table[fd].found.at.id);
+        let name = Printed::name(self.files.table[fd].found.at.id);
         self.in_job_directory(|log| log.read(name.as_bytes(), u64::MAX)).map(|(note, _)| note)
     }
 

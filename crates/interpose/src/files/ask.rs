@@ -3,9 +3,8 @@
 
 use super::MOST_RECORDED;
 use super::table::{Kind, State};
-use crate::Session;
 use crate::files::renumbering::{recount_links, renumber};
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_sys::{Filled, Returned, Role, Syscall, borrow, buffer};
@@ -51,7 +50,8 @@ impl Session<'_> {
                 let mut make = || {
                     if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
                         let call = call.with(argument, answer.as_mut_ptr() as usize);
-                        return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
+                        return (crate::upcalls::get().list_processes)(call)
+                            .unwrap_or_else(|| call.execute());
                     }
                     let result = call.execute();
                     // SAFETY: the kernel has just used this buffer.
@@ -75,7 +75,7 @@ impl Session<'_> {
                     let board = Role::Rank.board();
                     crate::undoing::times::show(&board, call.number, &mut answer[..len])
                 });
-                let table = &mut session.outside.files.table;
+                let table = &mut session.files.table;
                 let mut real = (0, 0);
                 let shown = renumber(call.number, &mut answer[..len], |inode| {
                     real = inode;
@@ -86,7 +86,7 @@ impl Session<'_> {
                     at.zip(shown).and_then(|(at, shown)| table.numbers.introduce_at(at, real, shown));
                 ((result, len, shown.and_then(|(device, _)| table.devices.introduce(device)), sighting), len)
             });
-        let table = &mut self.outside.files.table;
+        let table = &mut self.files.table;
         table.devices.learn(device);
         table.numbers.learn(sighting);
         recount_links(call.number, &mut answer[..len], |shown, links| table.links(shown, links));
@@ -99,13 +99,13 @@ impl Session<'_> {
     /// Comes before a call that uses the file's offset, which a signal handler or a child may have moved unseen.
     /// Only a difference costs a receipt. Returns whether the kernel's offset is the real one, as it is when live.
     pub(super) fn follow_offset(&mut self, fd: RawFd) -> bool {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         if file.state == State::Scratch || !matches!(file.found.kind, Kind::Regular | Kind::Input) {
             return false;
         }
         let recalled = self.recorder.recall();
-        let file = &self.outside.files.table[fd];
-        let is_real = file.state == State::Attached && !self.outside.files.run.is_in_doubt;
+        let file = &self.files.table[fd];
+        let is_real = file.state == State::Attached && !self.files.run.is_in_doubt;
         let (known, question) = (file.found.offset, Question::about(SYS_lseek, fd as usize));
         let offset = match recalled {
             Recalled::Missed => return false,
@@ -122,7 +122,7 @@ impl Session<'_> {
                 offset
             }
         };
-        self.outside.files.table[fd].follow(offset);
+        self.files.table[fd].follow(offset);
         self.put_off_sync(fd);
         // The next write then begins a run, and so waits until this receipt is safe.
         self.settle();
@@ -133,7 +133,7 @@ impl Session<'_> {
     pub(super) fn seek(&mut self, call: Syscall, asked: Asked) -> Returned {
         let fd = call.int(0);
         let is_relative = call.int(2) == SEEK_CUR && self.follow_offset(fd);
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let known = match call.int(2) {
             _ if !matches!(file.found.kind, Kind::Regular | Kind::Input)
                 || file.found.flags & O_PATH != 0 =>
@@ -155,7 +155,7 @@ impl Session<'_> {
             None => self.ask(call, asked, Filled::Whole(0, 0)),
         };
         if result >= 0 {
-            self.outside.files.table[fd].found.offset = result as u64;
+            self.files.table[fd].found.offset = result as u64;
         }
         result
     }

@@ -7,8 +7,8 @@ use super::location::{THOROUGH, open_path, reopen};
 use super::mapping::Mapping;
 use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
-use crate::Session;
 use crate::outage::{is_outage, waited_in_vain};
+use crate::session::Session;
 use libc::AT_FDCWD;
 use regrow_code::{Client, Name};
 use regrow_shm::clock;
@@ -46,8 +46,8 @@ impl Session<'_> {
         self.require_unchanged_copies();
         self.end_doubt_if_ahead();
         self.store_and_publish_writes();
-        self.outside.files.stdin_offset = self.measure_stdin();
-        if !self.outside.files.is_detached {
+        self.files.stdin_offset = self.measure_stdin();
+        if !self.files.is_detached {
             self.look_for_descendants();
             self.take_stock();
             self.read_carried_files();
@@ -55,20 +55,20 @@ impl Session<'_> {
         }
         self.sync_for_checkpoint();
         self.renew_run();
-        self.outside.files.run.unmap();
+        self.files.run.unmap();
         self.release_kept_reads();
-        if !self.recorder.is_replaying_receipts() && !self.outside.files.run.is_in_doubt {
-            self.outside.files.windows = Default::default();
+        if !self.recorder.is_replaying_receipts() && !self.files.run.is_in_doubt {
+            self.files.windows = Default::default();
         }
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
         self.review_semaphores();
         let locked = self.locked_files();
         self.note_inputs();
-        for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
+        for fd in self.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);
-            let file = &mut self.outside.files.table[fd];
-            if matches!(file.found.kind, Kind::Regular | Kind::Input) && !self.outside.files.run.is_in_doubt {
+            let file = &mut self.files.table[fd];
+            if matches!(file.found.kind, Kind::Regular | Kind::Input) && !self.files.run.is_in_doubt {
                 let offset = rustix::fs::tell(borrow(fd)).ok();
                 file.captured_offset = offset.filter(|&offset| !file.is_known_at(offset));
             }
@@ -97,7 +97,7 @@ impl Session<'_> {
                         (was_lost && !locked.contains(&fd)).then(|| self.keep_deleted(fd)).flatten();
                     let is_lost =
                         was_lost && (remains.is_some() || self.find_copy_of_input(&found).is_none());
-                    let file = &mut self.outside.files.table[fd];
+                    let file = &mut self.files.table[fd];
                     (file.is_lost, file.remains, file.is_final) = (is_lost, remains, is_final);
                     self.prefer_copy_to_hidden_name(fd);
                 }
@@ -116,7 +116,7 @@ impl Session<'_> {
     /// This process has just been restored.
     pub(crate) fn detach_files(&mut self) {
         own_disk::forget_host();
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         files.claims.forget_machine();
         files.table.devices.find_again();
         files.semaphores.identify_again();
@@ -136,8 +136,8 @@ impl Session<'_> {
 
     /// In replay: goes there if it can, for the sake of what is not recorded.
     pub(super) fn follow_working_directory(&self) {
-        if self.outside.files.has_working_directory() {
-            let path = &self.outside.files.table[AT_FDCWD].found.at.path[..];
+        if self.files.has_working_directory() {
+            let path = &self.files.table[AT_FDCWD].found.at.path[..];
             let _ =
                 rustix::process::chdir(crate::undoing::redirects::new_place(path).as_deref().unwrap_or(path));
         }
@@ -146,7 +146,7 @@ impl Session<'_> {
     /// Call before anything is done live.
     #[inline]
     pub(crate) fn attach(&mut self) {
-        if std::mem::take(&mut self.outside.files.is_detached) {
+        if std::mem::take(&mut self.files.is_detached) {
             self.attach_all();
         }
     }
@@ -156,23 +156,23 @@ impl Session<'_> {
         let _lifted = lift_limits();
         self.require_children();
         self.require_sockets();
-        self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
-        self.outside.files.table.devices.find_again();
+        self.await_servers(self.files.table.select(|file| file.state == State::Detached));
+        self.files.table.devices.find_again();
         self.require_unchanged_system();
         self.arrive();
         self.put_back_carried_files();
         self.attach_mappings();
         self.check_early_mappings();
-        for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
-            self.outside.files.table[fd].inode = examine(borrow(fd), b"").as_ref().map_or((0, 0), inode_of);
+        for fd in self.files.table.select(|file| file.state == State::Scratch) {
+            self.files.table[fd].inode = examine(borrow(fd), b"").as_ref().map_or((0, 0), inode_of);
         }
         let deadline = clock() + BRIEF;
-        for fd in self.outside.files.table.select(|file| file.state == State::Detached) {
+        for fd in self.files.table.select(|file| file.state == State::Detached) {
             let _ = self.reattach(fd, deadline.saturating_sub(clock()));
         }
-        if self.outside.files.run.is_in_doubt {
+        if self.files.run.is_in_doubt {
             // A resume opens some files early, and calls in doubt have not moved their offsets.
-            let table = &self.outside.files.table;
+            let table = &self.files.table;
             for fd in table.select(|it| {
                 it.state == State::Attached && matches!(it.found.kind, Kind::Regular | Kind::Input)
             }) {
@@ -188,18 +188,18 @@ impl Session<'_> {
     /// A capture may come before a successor's first live call. It looks for the files of mappings and of the script,
     /// and would wait for each in silence, again and again.
     pub(crate) fn await_servers_for_capture(&mut self) {
-        if self.outside.files.is_detached {
+        if self.files.is_detached {
             self.await_servers(Vec::new());
         }
     }
 
     fn await_servers(&mut self, open: Vec<RawFd>) {
-        let Files { table, mappings, .. } = &self.outside.files;
+        let Files { table, mappings, .. } = &self.files;
         let all = open
             .into_iter()
             .map(|fd| &table[fd].found)
             .chain(mappings.values().filter_map(Mapping::detached))
-            .chain(self.outside.script.lost_files());
+            .chain(self.helpers.lost_files().into_iter().flatten());
         for path in BTreeSet::from_iter(all.map(|found| found.at.path.clone())) {
             self.await_server(&path);
         }
@@ -217,7 +217,7 @@ impl Session<'_> {
 
     /// Returns a number for [`Session::last_known`].
     pub(crate) fn watch_description(&mut self, fd: RawFd) -> u64 {
-        let table = &mut self.outside.files.table;
+        let table = &mut self.files.table;
         table.watched.insert(table.description(fd), None);
         table.description(fd)
     }
@@ -225,12 +225,12 @@ impl Session<'_> {
     /// Live. The path and offset of a watched description, now or when it was closed.
     pub(crate) fn last_known(&mut self, description: u64) -> (Vec<u8>, u64) {
         self.attach();
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         let Some(fd) = table.descriptors().find(|&fd| table.description(fd) == description) else {
             return table.watched[&description].clone().expect("it has been closed");
         };
         self.require(fd);
-        (path_of(fd), rustix::fs::tell(borrow(fd)).unwrap_or(self.outside.files.table[fd].found.offset))
+        (path_of(fd), rustix::fs::tell(borrow(fd)).unwrap_or(self.files.table[fd].found.offset))
     }
 
     pub(super) fn require_all(&mut self, asked: Asked) {
@@ -239,12 +239,12 @@ impl Session<'_> {
 
     /// Halts if the program is about to use a file that cannot be found again.
     pub(super) fn require(&mut self, fd: RawFd) {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         if table.contains(fd)
             && table[fd].state == State::Detached
             && let Err(reason) = self.reattach(fd, THOROUGH)
         {
-            let name = self.outside.files.table[fd].name();
+            let name = self.files.table[fd].name();
             let had = if fd == AT_FDCWD { "as its working directory" } else { "open" };
             self.recorder.halt(format!("it had {name} {had}, and that cannot be opened again: {reason}"));
         }
@@ -253,9 +253,9 @@ impl Session<'_> {
     /// The error is a reason, for the user.
     pub(super) fn reattach(&mut self, fd: RawFd, patience: Duration) -> Result<(), String> {
         let _lifted = lift_limits();
-        self.outside.files.table[fd].inode = (0, 0);
+        self.files.table[fd].inode = (0, 0);
         self.take_up_final_copy(fd);
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let opened = match file.attributes.clone().filter(|_| file.found.kind == Kind::Removed) {
             Some(attributes) => self.make_stand_in(fd, &attributes).map_err(|errno| errno.to_string())?,
             None => match file.remains.as_ref().filter(|_| file.is_copy) {
@@ -263,7 +263,7 @@ impl Session<'_> {
                 None => self.open_again(&file.found.clone(), patience)?,
             },
         };
-        let table = &mut self.outside.files.table;
+        let table = &mut self.files.table;
         if fd == AT_FDCWD {
             rustix::process::fchdir(&opened).map_err(|errno| errno.to_string())?;
         }
@@ -305,8 +305,7 @@ impl Session<'_> {
     pub(super) fn open_again(&mut self, found: &Found, patience: Duration) -> Result<OwnedFd, String> {
         let mut flags = OFlags::from_bits_retain(found.flags as u32) - (OFlags::DIRECT | OFlags::NOFOLLOW);
         flags.set(OFlags::TMPFILE, false);
-        let carried =
-            found.at.is_on_another_host().then(|| self.outside.files.carried.open(&found.at)).flatten();
+        let carried = found.at.is_on_another_host().then(|| self.files.carried.open(&found.at)).flatten();
         let is_copy = found.at.is_on_another_host() && carried.is_none();
         let file = match found.kind {
             _ if let Some(file) = carried => file,
@@ -345,7 +344,7 @@ impl Session<'_> {
         let digest = |own_disk: &mut own_disk::OwnDisk| {
             own_disk.digest(FileId::of(file.as_fd()).ok()?, opened.as_fd())
         };
-        if is_copy && found.digest.is_some() && digest(&mut self.outside.files.own_disk) != found.digest {
+        if is_copy && found.digest.is_some() && digest(&mut self.files.own_disk) != found.digest {
             return Err(format!(
                 "it was on the lost machine's own disk, and the copy on this one differs. {SHARE}"
             ));
@@ -361,7 +360,7 @@ impl Session<'_> {
         key: claims::Key,
         flags: OFlags,
     ) -> rustix::io::Result<OwnedFd> {
-        let log = &self.outside.files.claims;
+        let log = &self.files.claims;
         let (note, path) = (log.path(format!("mode-{key:x}").as_bytes()), proc_path(file.as_raw_fd()));
         // Other ranks may be doing the same to this file, and put its mode back at any moment.
         for _ in 0..MOST_LIFTS {

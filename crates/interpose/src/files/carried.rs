@@ -9,9 +9,8 @@ use super::location::{Location, open_path};
 use super::own_disk::this_host;
 use super::scratch::Attributes;
 use super::table::{Found, Version, examine, version_of};
-use crate::Session;
 use crate::loan::has_descendants;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use regrow_shm::Board;
 use regrow_sys::paths::{moved, parent, show};
 use regrow_sys::{Edited, Op, Role, Syscall};
@@ -195,13 +194,13 @@ impl Session<'_> {
     /// The rank has changed these files, and their copies. A receipt gives those their times, by which a program may choose one.
     pub(super) fn stamp_copies(&mut self, mut changed: Vec<Location>) {
         // Which of them have copies depends on the checkpoint, so that must not decide whether there is a receipt.
-        changed.retain(|it| it.host.is_some() && self.outside.files.own_disk.spans_hosts);
+        changed.retain(|it| it.host.is_some() && self.files.own_disk.spans_hosts);
         if changed.is_empty() {
             return;
         }
         let versions = self.remember(Question::about(libc::SYS_statx, 0), |session| {
             let look = |it: &Location| {
-                let copy = session.outside.files.carried.0.get(plain_name(&it.path));
+                let copy = session.files.carried.0.get(plain_name(&it.path));
                 let place = copy
                     .and_then(|it| it.place.as_ref())
                     .filter(|place| plain_name(place) == plain_name(&it.path));
@@ -209,7 +208,7 @@ impl Session<'_> {
             };
             Vec::from_iter(changed.iter().map(look))
         });
-        let carried = &mut self.outside.files.carried;
+        let carried = &mut self.files.carried;
         for (file, version) in changed.iter().zip(versions) {
             let Some(copy) = carried.0.get_mut(plain_name(&file.path)) else { continue };
             match version.filter(|it| it.0 == copy.bytes.len() as u64) {
@@ -225,7 +224,7 @@ impl Session<'_> {
     /// Live, before the rank uses these files or lists these directories. A program outside the job lists no change. So the rank
     /// does that for any which it might now learn of, or hide by one of its own.
     pub(super) fn drop_outdated_copies(&mut self, paths: impl FnOnce() -> Vec<Vec<u8>>) {
-        let copies = &mut self.outside.files.carried.0;
+        let copies = &mut self.files.carried.0;
         let mut outdated = Vec::new();
         for path in if copies.is_empty() { Vec::new() } else { paths() } {
             let differs = |at: &[u8], copy: &Copy| copy.version.is_some() && version_at(at) != copy.version;
@@ -256,7 +255,7 @@ impl Session<'_> {
 
     /// The rank has created the file, or else emptied it.
     pub(super) fn carry_from_start(&mut self, found: &Found, is_new: bool) {
-        let (files, at) = (&mut self.outside.files, &found.at);
+        let (files, at) = (&mut self.files, &found.at);
         if let Some(copy) = files.carried.0.get_mut(plain_name(&at.path)).filter(|_| !is_new) {
             copy.bytes.clear();
             copy.touch();
@@ -280,7 +279,7 @@ impl Session<'_> {
 
     /// Live, before a capture, once the lists have been followed. It makes no receipt.
     pub(super) fn read_carried_files(&mut self) {
-        let files = &self.outside.files;
+        let files = &self.files;
         if !files.own_disk.spans_hosts || !board().is_own_disk_in_use() || files.run.is_in_doubt {
             return;
         }
@@ -300,7 +299,7 @@ impl Session<'_> {
         };
         let mut smallest_first = Vec::from_iter(names.into_iter().filter_map(examine));
         smallest_first.sort_unstable();
-        let (mut earlier, mut room) = (std::mem::take(&mut self.outside.files.carried.0), MOST_BYTES);
+        let (mut earlier, mut room) = (std::mem::take(&mut self.files.carried.0), MOST_BYTES);
         for (len, path, helped) in smallest_first.into_iter().take(MOST_FILES) {
             let known = earlier.remove(plain_name(&path)).map_or(0, |it| it.helped);
             if len <= room
@@ -319,7 +318,7 @@ impl Session<'_> {
                     version,
                     place: Some(path.clone()),
                 };
-                self.outside.files.carried.0.insert(plain_name(&path).into(), copy);
+                self.files.carried.0.insert(plain_name(&path).into(), copy);
                 room -= len;
             }
         }
@@ -327,11 +326,11 @@ impl Session<'_> {
 
     /// Replay has ended, perhaps on another computer.
     pub(super) fn put_back_carried_files(&mut self) {
-        self.outside.files.table.numbers.find_again();
-        if self.outside.files.carried.0.is_empty() || board().ranks_here() == 0 {
+        self.files.table.numbers.find_again();
+        if self.files.carried.0.is_empty() || board().ranks_here() == 0 {
             return;
         }
-        let (mut copies, cut) = (std::mem::take(&mut self.outside.files.carried.0), self.recorder.cut());
+        let (mut copies, cut) = (std::mem::take(&mut self.files.carried.0), self.recorder.cut());
         for (name, copy) in &mut copies {
             copy.place = self.wait_out(&format!("put {} back", show(name)), |session| {
                 session.recorder.await_lease();
@@ -356,7 +355,7 @@ impl Session<'_> {
         }
         copies.retain(|_, copy| copy.place.is_some());
         let names = Vec::from_iter(copies.keys().cloned());
-        self.outside.files.carried.0 = copies;
+        self.files.carried.0 = copies;
         // The user may have edited one since the last leg.
         if self.is_first_of_resumed_leg() {
             self.drop_outdated_copies(|| names);

@@ -14,9 +14,8 @@ use super::location::{Location, reopen};
 use super::names::Name;
 use super::pinned::{LOOK_AGAIN, Pinned};
 use super::table::State;
-use crate::Session;
 use crate::safeguards::{self, Actor};
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_sys::limits::repeat_signal;
 use regrow_sys::paths::show;
@@ -153,8 +152,8 @@ impl Session<'_> {
             let (since, found) = (session.read_tick(), look(session));
             session.tick_as_guest(&claims(&found)).map_or((since, found), |since| (since, look(session)))
         });
-        self.outside.files.last_live = intent.before.0;
-        let log = &mut self.outside.files.claims;
+        self.files.last_live = intent.before.0;
+        let log = &mut self.files.claims;
         log.change = key(&(log.change, asked.question, intent.before.0));
         intent
     }
@@ -168,27 +167,27 @@ impl Session<'_> {
         make: impl FnOnce(&mut Self) -> (T, Vec<Claim>),
     ) -> T {
         // The change would hide that one has landed.
-        if !in_doubt && self.outside.files.has_call_in_flight(claims) {
+        if !in_doubt && self.files.has_call_in_flight(claims) {
             self.review_calls_in_flight(false);
         }
-        self.outside.files.remade.note_change(claims);
+        self.files.remade.note_change(claims);
         self.remember(asked.question, |session| {
             // Until then, an earlier incarnation may still be about to make it.
             session.recorder.await_lease();
             if in_doubt {
                 if let Some(outcome) = session.logged_outcome() {
-                    let files = &mut session.outside.files;
+                    let files = &mut session.files;
                     files.is_detached |= files.carried.has_moved();
                     return postcard::from_bytes(&outcome).unwrap_or_else(|_| session.stray());
                 }
                 session.claim(Stage::Doubted, claims.to_vec(), None);
             }
             session.require_all(asked);
-            session.outside.files.remade.is_due = in_doubt;
+            session.files.remade.is_due = in_doubt;
             let (result, changed) = make(session);
-            session.outside.files.remade.is_due = false;
+            session.files.remade.is_due = false;
             let outcome = postcard::to_stdvec(&result).expect("a Vec has room");
-            session.claim(Stage::Ended, changed, Some((session.outside.files.claims.change, outcome)));
+            session.claim(Stage::Ended, changed, Some((session.files.claims.change, outcome)));
             result
         })
     }
@@ -211,7 +210,7 @@ impl Session<'_> {
         // A frozen predecessor's call may have landed between the judgement and this one.
         if in_doubt
             && [EEXIST, ENOENT].map(failure).contains(&made.0)
-            && self.outside.files.has_call_in_flight(claims)
+            && self.files.has_call_in_flight(claims)
         {
             self.claim(Stage::Doubted, claims.to_vec(), None);
             made = make(self, true);
@@ -220,7 +219,7 @@ impl Session<'_> {
             return made;
         }
         self.wait_out("change a file", |session| {
-            session.outside.files.claims.was_begun = true;
+            session.files.claims.was_begun = true;
             session.claim(Stage::Doubted, claims.to_vec(), None);
             let made = make(session, true);
             outage(made.0).map_or(Ok(made), Err)
@@ -263,10 +262,10 @@ impl Session<'_> {
         change: &mut Announced,
     ) -> Result<Option<Pinned>, Returned> {
         let Announced { claims, names, .. } = *change;
-        let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
+        let threshold = names.first().and_then(|_| self.files.claims.threshold());
         let named = names.first().map(|name| Location { path: name.path(), ..name.directory.clone() });
         let edited = || Some(Edit::of(call).ok()??.file);
-        self.outside.files.claims.subject = named.or_else(edited).unwrap_or_default();
+        self.files.claims.subject = named.or_else(edited).unwrap_or_default();
         change.doomed = self.doomed_by(call, names);
         self.claim(Stage::Begun, claims.to_vec(), None);
         let pinned =
@@ -274,7 +273,7 @@ impl Session<'_> {
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
             return Err(LOOK_AGAIN);
         }
-        self.outside.threshold = threshold;
+        self.files.threshold = threshold;
         Ok(pinned)
     }
 
@@ -296,8 +295,7 @@ impl Session<'_> {
             _ => None,
         };
         let mut is_replayed = true;
-        let withheld =
-            self.outside.files.carried.withhold(edit.as_ref().map(|it| &it.file.path[..]).as_slice());
+        let withheld = self.files.carried.withhold(edit.as_ref().map(|it| &it.file.path[..]).as_slice());
         let result = self.once(asked, in_doubt, &claims, |session| {
             is_replayed = false;
             let is_on_server = edit.as_ref().is_none_or(|edit| edit.file.host.is_none());
@@ -309,12 +307,12 @@ impl Session<'_> {
                 });
             resized.into_iter().for_each(|fd| session.sync_run(fd));
             // Even one that fails may have changed the file's times, unless it had no right to.
-            let is_barred = resized.is_some_and(|fd| !session.outside.files.table[fd].is_writable());
+            let is_barred = resized.is_some_and(|fd| !session.files.table[fd].is_writable());
             (result, if is_barred { Vec::new() } else { claims.clone() })
         });
-        self.outside.files.take_back_copies(withheld);
+        self.files.take_back_copies(withheld);
         if let (0, Some(edit)) = (result, &edit) {
-            self.outside.files.carried.note_edit(&edit.file, call);
+            self.files.carried.note_edit(&edit.file, call);
             self.stamp_copies(vec![edit.file.clone()]);
         }
         let len = match call.op() {
@@ -358,14 +356,14 @@ impl Session<'_> {
         // Emptying a file that is empty now would not be harmless a moment later, when another rank has written there.
         let may_resize = match call.place() {
             Some(_) => rustix::fs::access(&now.file.path[..], rustix::fs::Access::WRITE_OK).is_ok(),
-            None => self.outside.files.table[call.int(0)].is_writable(),
+            None => self.files.table[call.int(0)].is_writable(),
         };
         now.witness != before.witness || now.is_void && may_resize && call.number != SYS_fallocate
     }
 
     /// Whether a change concerns a file that is as much the rank's own as its memory.
     pub(super) fn is_scratch(&self, fd: Option<i32>) -> bool {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         fd.is_some_and(|fd| table.contains(fd) && table[fd].state == State::Scratch)
     }
 }

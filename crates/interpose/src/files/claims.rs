@@ -9,7 +9,7 @@
 use super::file_times::calendar;
 use super::location::Location;
 pub use super::ticks::Tick;
-use crate::Session;
+use crate::session::Session;
 use regrow_nfs::Process;
 use regrow_shm::{clock, fd};
 use regrow_sys::limits::lift_limits;
@@ -608,7 +608,7 @@ impl Entry {
 impl Session<'_> {
     /// [`Session::wait_out`] for an action on the logs, or on nothing of the rank's.
     pub(super) fn persist<T>(&mut self, doing: &str, mut action: impl FnMut(&mut Log) -> Result<T>) -> T {
-        self.wait_out(doing, |session| action(&mut session.outside.files.claims))
+        self.wait_out(doing, |session| action(&mut session.files.claims))
     }
 
     pub(crate) fn in_job_directory<T>(&mut self, action: impl FnMut(&mut Log) -> Result<T>) -> T {
@@ -618,7 +618,7 @@ impl Session<'_> {
     /// The change must have been announced in a receipt that is saved, so that a successor will end it.
     pub(super) fn claim(&mut self, stage: Stage, claims: Vec<Claim>, outcome: Option<(Key, Vec<u8>)>) {
         self.in_job_directory(|log| log.append(stage, &claims, outcome.clone()));
-        self.outside.files.inputs.note_change(|_, file| claims.iter().any(|claim| claim.key == file));
+        self.files.inputs.note_change(|_, file| claims.iter().any(|claim| claim.key == file));
     }
 
     /// The result of the latest change that was announced, if an earlier incarnation lived to write that down.
@@ -627,9 +627,9 @@ impl Session<'_> {
             log.entries(log.rank, &log.parts()?.remove(&log.rank).unwrap_or_default(), Tick::MAX)
         });
         let latest = latest.and_then(|entries| entries.into_iter().next());
-        self.outside.files.claims.was_begun = latest.as_ref().is_some_and(|it| it.stage != Stage::Ended);
+        self.files.claims.was_begun = latest.as_ref().is_some_and(|it| it.stage != Stage::Ended);
         let (change, outcome) = latest?.outcome?;
-        (change == self.outside.files.claims.change).then_some(outcome)
+        (change == self.files.claims.change).then_some(outcome)
     }
 
     /// Whether an earlier incarnation of this rank may have changed `what` in this run, from `since` on. One that was in doubt
@@ -638,7 +638,7 @@ impl Session<'_> {
         let own = self.in_job_directory(|log| {
             log.parts()?.get(&log.rank).map_or(Ok(None), |parts| log.entries(log.rank, parts, since))
         });
-        let run = self.outside.files.run.id();
+        let run = self.files.run.id();
         let touches = |entry: &Entry| {
             entry.stage == Stage::Doubted
                 || entry.outcome.as_ref().is_none_or(|it| it.0 == run)
@@ -703,7 +703,7 @@ impl Session<'_> {
     /// it communicates, and a successor marks it as doubted before it comes here.
     pub(super) fn rivals(&mut self, own: &[Claim], since: Tick, is_shared: bool, doing: &str) -> Vec<Rival> {
         self.require_logs_of_all(is_shared, doing);
-        let (own_rank, began) = (self.outside.files.claims.rank, clock());
+        let (own_rank, began) = (self.files.claims.rank, clock());
         let open = self.in_job_directory(|log| log.open_rivals(own)).into_iter();
         let mut rivals = Vec::from_iter(open.map(|claim| Rival { rank: CHILDREN, claim, is_made: false }));
         let mut parts = self.in_job_directory(|log| log.parts());
@@ -775,7 +775,7 @@ impl Session<'_> {
 
     /// Whether all ranks are known to have the same job directory.
     pub(super) fn is_job_directory_shared(&mut self) -> bool {
-        let (log, is_resumed) = (&mut self.outside.files.claims, self.outside.files.leg.is_resumed);
+        let (log, is_resumed) = (&mut self.files.claims, self.files.leg.is_resumed);
         if !log.is_shared && clock() >= log.next_look {
             log.is_shared = is_resumed || log.lacks_a_rank() == Ok(false);
             log.next_look = clock() + QUIET;
@@ -785,7 +785,7 @@ impl Session<'_> {
 
     pub(super) fn may_lack_logs(&self) -> bool {
         // An archive needs a shared one, and ranks that had finished before it do not start again.
-        self.outside.files.own_disk.spans_hosts && !self.outside.files.leg.is_resumed
+        self.files.own_disk.spans_hosts && !self.files.leg.is_resumed
     }
 
     /// A rank that has only a copy of the job directory may yet share a file.

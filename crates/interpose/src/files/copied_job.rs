@@ -5,36 +5,28 @@ use super::Files;
 use super::location::Location;
 use super::lock_records::{Owner, Strength};
 use super::table::{Kind, State};
-use crate::{Outside, Session};
+use crate::session::{Helpers, Session};
 use regrow_code::Name;
 use regrow_undo::copies::{Fate, Fates, OpenFile};
 use regrow_undo::inputs::Needed;
 use regrow_undo::locks::HeldLock;
 use std::collections::BTreeSet;
 
-impl Outside {
-    /// After [`Session::before_capture`]: each file that a restored rank or its script would have to find by its id.
-    pub fn open_files(&self) -> Vec<Vec<u8>> {
-        let Files { table, mappings, .. } = &self.files;
-        let working_directory = self.files.has_working_directory().then_some(libc::AT_FDCWD);
+impl Files {
+    /// Before a capture: each file that a restored rank or its script would have to find by its id.
+    pub fn open_files(&self, helpers: &dyn Helpers) -> Vec<Vec<u8>> {
+        let Files { table, mappings, .. } = self;
+        let working_directory = self.has_working_directory().then_some(libc::AT_FDCWD);
         let open = table.descriptors().chain(working_directory).map(|fd| &table[fd]);
         let open = open
             .filter(|it| !it.is_lost && !it.is_copy && it.attributes.is_none() && it.state != State::Scratch);
-        let of_script = self
-            .script
-            .needed_files()
-            .chain(self.companions.files())
-            .filter(|it| Name::in_path(&it.at.path).is_none());
+        let of_script = helpers.needed_files().into_iter().filter(|it| Name::in_path(&it.at.path).is_none());
         let (mut seen, locked) = (BTreeSet::new(), table.select(|file| !file.locks.locks.is_empty()));
         let attached = table.select(|file| file.state == State::Attached && file.captured_version.is_some());
         let mapped = mappings.values().filter(|it| !it.is_replayed).map(|it| it.file.at.id);
         let attached =
             BTreeSet::from_iter(attached.into_iter().map(|fd| table[fd].found.at.id).chain(mapped));
-        let writable = table
-            .descriptors()
-            .map(|fd| &table[fd].found)
-            .chain(self.script.needed_files())
-            .chain(self.companions.files());
+        let writable = table.descriptors().map(|fd| &table[fd].found).chain(helpers.needed_files());
         let writable =
             BTreeSet::from_iter(writable.filter(|it| it.flags & libc::O_ACCMODE != 0).map(|it| it.at.id));
         // Of those that have one file, the first knows best where it is.
@@ -69,14 +61,11 @@ impl Session<'_> {
             Some(Fate::Missing) => at.give_up(),
             None => {}
         };
-        let (files, script) = (&mut self.outside.files, &mut self.outside.script);
+        let files = &mut self.files;
         files.table.files().for_each(|file| apply(&mut file.found.at));
         let mapped = files.mappings.values_mut().map(|it| &mut it.file);
         let locked = files.script_files.iter_mut().map(|it| &mut it.found);
-        let beside = self.outside.companions.files_mut();
-        for found in
-            mapped.chain(locked).chain(beside).chain(script.named().iter_mut().map(|it| &mut it.found))
-        {
+        for found in mapped.chain(locked).chain(self.helpers.files_mut(true)) {
             renew_host(&mut found.at);
             apply(&mut found.at);
         }

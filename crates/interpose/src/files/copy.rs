@@ -3,8 +3,8 @@
 use super::ask::Asked;
 use super::table::is_listed;
 use super::turns::{self, Ask};
-use crate::reentry::make;
-use crate::session::Question;
+use crate::session::{Layer, Question};
+use crate::upcalls::make;
 use libc::*;
 use regrow_sys::{End, Filled, Returned, Syscall, borrow, failure};
 

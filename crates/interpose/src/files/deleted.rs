@@ -7,8 +7,8 @@
 use super::claims::{Action, Claim, Log, frame, frames};
 use super::scratch::Kept;
 use super::table::{File, Found, Kind, State, version};
-use crate::Session;
 use crate::outage::patiently;
+use crate::session::Session;
 use libc::{O_ACCMODE, O_APPEND, O_RDONLY, O_WRONLY};
 use regrow_sys::paths::{join, parent, start_of_last};
 use regrow_sys::{Role, borrow};
@@ -87,7 +87,7 @@ pub fn keep_for_script(link: &str, found: &Found) -> Option<Kept> {
 impl Session<'_> {
     /// The capture has not found this file. It makes no receipt.
     pub(super) fn keep_deleted(&self, fd: RawFd) -> Option<Kept> {
-        let files = &self.outside.files;
+        let files = &self.files;
         let file =
             Some(&files.table[fd]).filter(|it| matches!(it.found.kind, Kind::Regular | Kind::Input))?;
         let own = Holder::of(files.claims.rank, &file.found);
@@ -101,7 +101,7 @@ impl Session<'_> {
 
     /// This process has just been restored, and not from an archive. Replay may write what a capture has kept.
     pub(super) fn forget_deleted(&mut self) {
-        let table = &mut self.outside.files.table;
+        let table = &mut self.files.table;
         let written = Vec::from_iter(table.files().filter(|it| it.is_writable()).map(|it| it.found.shown));
         let stale = table.files().filter(|it| !it.is_copy && written.contains(&it.found.shown));
         stale.for_each(|file| file.remains = None);
@@ -109,12 +109,12 @@ impl Session<'_> {
 
     /// Live. An input that the user has deleted or replaced needs no archive to show that its copy is the same.
     pub(super) fn take_up_final_copy(&mut self, fd: RawFd) {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         if file.is_final && file.remains.is_some() && !file.is_copy {
             let (written, path) =
                 ([Claim::whole(file.found.at.key(), Action::Write)], file.found.at.path.clone());
             let name = &path[start_of_last(&path)..];
-            self.outside.files.table[fd].is_copy =
+            self.files.table[fd].is_copy =
                 !self.is_claimed(&written, 0) && !self.in_job_directory(|log| log.has_another_removed(name));
         }
     }
@@ -123,15 +123,15 @@ impl Session<'_> {
     pub(super) fn take_up_copies(&mut self) {
         let is_new = |file: &File| file.state != State::Scratch && file.remains.is_some() && !file.is_copy;
         // A capture that came late may have found it deleted after the cut. The resume has then brought it back for all ranks.
-        for fd in self.outside.files.table.select(is_new) {
-            let (undo, id) = (Role::Rank.board().undo(), self.outside.files.table[fd].found.at.id);
+        for fd in self.files.table.select(is_new) {
+            let (undo, id) = (Role::Rank.board().undo(), self.files.table[fd].found.at.id);
             if self.in_job_directory(|_| regrow_undo::was_remade(&undo, id)) {
-                let file = &mut self.outside.files.table[fd];
+                let file = &mut self.files.table[fd];
                 (file.is_lost, file.remains) = (false, None);
             }
         }
-        for fd in self.outside.files.table.select(|file| is_new(file) && file.is_writable()) {
-            let files = &mut self.outside.files;
+        for fd in self.files.table.select(|file| is_new(file) && file.is_writable()) {
+            let files = &mut self.files;
             let (own, shown) =
                 (Holder::of(files.claims.rank, &files.table[fd].found), files.table[fd].found.shown);
             let descriptions = files.table.select(|file| file.found.shown == shown);
@@ -149,13 +149,13 @@ impl Session<'_> {
             }
         }
         // Only an archive shows that no other rank has gone on to change it.
-        self.outside.files.table.files().for_each(|file| file.is_copy = file.remains.is_some());
+        self.files.table.files().for_each(|file| file.is_copy = file.remains.is_some());
     }
 
     /// Live. Other ranks would not see the change, and no checkpoint would have it.
     pub(super) fn require_unchanged_copies(&mut self) {
-        for fd in self.outside.files.table.select(|file| file.is_copy && file.state == State::Attached) {
-            if version(borrow(fd)).is_some_and(|now| now != self.outside.files.table[fd].found.version) {
+        for fd in self.files.table.select(|file| file.is_copy && file.state == State::Attached) {
+            if version(borrow(fd)).is_some_and(|now| now != self.files.table[fd].found.version) {
                 self.halt_for_copy(fd);
             }
         }
@@ -165,7 +165,7 @@ impl Session<'_> {
         self.recorder.halt(format!(
             "it had {} open, and that cannot be opened again: it had been deleted or replaced before the archive, \
              which has a copy that may only be read",
-            self.outside.files.table[fd].name()
+            self.files.table[fd].name()
         ))
     }
 }

@@ -4,10 +4,9 @@ use super::ask::Asked;
 use super::table::{State, is_listed};
 use super::turns::{self, Ask};
 use super::{copy, in_pieces, locks, refuse};
-use crate::Session;
 use crate::files::pipes::is_copied_to_logs;
 use crate::loan::reserve_number;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::fd;
@@ -73,7 +72,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         Op::Request { fd, request: FIONBIO } => {
             let wanted = if call.input::<c_int>(2)? == 0 { 0 } else { O_NONBLOCK };
             with_file(fd, |session| {
-                let flags = session.outside.files.table[fd].found.flags & !O_NONBLOCK | wanted;
+                let flags = session.files.table[fd].found.flags & !O_NONBLOCK | wanted;
                 let args = [fd as usize, F_SETFL as usize, flags as usize, 0, 0, 0];
                 session.use_descriptor(Syscall { number: SYS_fcntl, args })
             })
@@ -96,7 +95,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         Op::WorkingDirectory => turns::enter(Ask::Descriptor(AT_FDCWD), |session| {
             session.ask(call, Asked::of(Question::about(call.number, 0), AT_FDCWD), Filled::Counted(0))
         }),
-        Op::CloseRange => threads::enter(Patience::Endless, |session| session.close_range(call)),
+        Op::CloseRange => Session::enter(Patience::Endless, |session| session.close_range(call)),
         Op::Duplicate { onto: Some(onto), .. } if is_reserved(onto) => {
             refuse("`dup2` onto one of Regrow's descriptors (959 to 1009, 1020 and 1021)", Errno::BADF)
         }
@@ -107,8 +106,8 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
         Op::Map { fd: Some(fd), .. } => with_file(fd, |session| {
-            session.drop_mapped_pages(borrow(fd), &session.outside.files.table[fd].found.clone());
-            let files = &mut session.outside.files;
+            session.drop_mapped_pages(borrow(fd), &session.files.table[fd].found.clone());
+            let files = &mut session.files;
             files.remade.reads.note_mapping(files.table[fd].found.at.id);
             session.map(call)
         }),
@@ -135,7 +134,7 @@ fn read(fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Option<Returned> {
         let read = |session: &mut Session| {
             let (rest, at) = (&mut buffer[done..], at.map(|at| at + done as u64));
             let answer = session.read(fd, rest, at);
-            session.outside.files.note_read(fd, at, rest.len(), answer.0);
+            session.files.note_read(fd, at, rest.len(), answer.0);
             answer
         };
         match transfer(fd, read) {
@@ -152,7 +151,7 @@ fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returne
     let result = in_pieces(bytes.len(), MOST_WRITTEN, |done, len| {
         let written = transfer(fd, |session| {
             // Another rank's append could land between two pieces.
-            let has_flag = session.outside.files.table[fd].found.flags & O_APPEND != 0;
+            let has_flag = session.files.table[fd].found.flags & O_APPEND != 0;
             let len = if appends.unwrap_or(has_flag) { bytes.len() - done } else { len };
             session.write(fd, &bytes[done..][..len], at.map(|at| at + done as u64), appends)
         });
@@ -182,7 +181,7 @@ fn transfer<T>(fd: RawFd, action: impl FnOnce(&mut Session) -> T) -> Option<Resu
             return Err(failure(EBADF));
         }
         if !threads::is_recorded_thread() {
-            session.warn_of_thread(&session.outside.files.table[fd].name());
+            session.warn_of_thread(&session.files.table[fd].name());
         }
         Ok(action(session))
     })
@@ -215,13 +214,13 @@ impl Session<'_> {
             }
             Op::Duplicate { .. } => self.duplicate(call),
             Op::Look { at: Look::Status, filled, .. } => self.ask(call, asked, filled),
-            Op::Control { command: F_GETFL, .. } => self.outside.files.table[fd].found.flags.into(),
+            Op::Control { command: F_GETFL, .. } => self.files.table[fd].found.flags.into(),
             Op::Control { command: F_SETFL, .. } => {
                 self.settle();
                 let result =
                     self.ask(call.with(2, call.args[2] & !O_DIRECT as usize), asked, Filled::Whole(0, 0));
                 if result == 0 {
-                    let flags = &mut self.outside.files.table[fd].found.flags;
+                    let flags = &mut self.files.table[fd].found.flags;
                     *flags = *flags & !SETTABLE | call.int(2) & SETTABLE;
                     // Replay really writes a scratch file.
                     self.set_flags(borrow(fd), call.int(2));
@@ -232,7 +231,7 @@ impl Session<'_> {
             Op::Seek { .. } if self.is_scratch(Some(fd)) && !self.is_private_scratch(fd) => {
                 self.ask(call, asked, Filled::Whole(0, 0))
             }
-            _ if self.outside.files.table[fd].state == State::Scratch => {
+            _ if self.files.table[fd].state == State::Scratch => {
                 let result = call.execute();
                 self.halt_if_outage(fd, result);
                 result
@@ -247,7 +246,7 @@ impl Session<'_> {
             }
             Op::Control { .. } => self.ask(call, asked, Filled::Whole(0, 0)),
             Op::Edit(_, Edited::Length(_) | Edited::Space { .. })
-                if self.outside.files.table[fd].is_copy && self.outside.files.table[fd].is_writable() =>
+                if self.files.table[fd].is_copy && self.files.table[fd].is_writable() =>
             {
                 self.halt_for_copy(fd)
             }
@@ -267,7 +266,7 @@ impl Session<'_> {
         }
         let copy = call.execute();
         if copy >= 0 && copy != original.into() && is_listed(original) {
-            self.outside.files.table.duplicate(original, copy as RawFd);
+            self.files.table.duplicate(original, copy as RawFd);
         }
         copy
     }
@@ -277,10 +276,10 @@ impl Session<'_> {
         if !is_listed(fd) {
             return;
         }
-        if self.outside.files.table[fd].written.is_some() {
+        if self.files.table[fd].written.is_some() {
             self.settle();
         }
-        self.outside.undo_recorder.iter_mut().for_each(|recorder| recorder.before_closing(fd..=fd));
+        self.files.undo_recorder.iter_mut().for_each(|recorder| recorder.before_closing(fd..=fd));
         self.release_locks(fd);
         self.unlist(fd);
     }
@@ -289,7 +288,7 @@ impl Session<'_> {
     fn close_range(&mut self, call: Syscall) -> Returned {
         let (first, last) = (call.args[0] as u32, call.args[1] as u32);
         if call.args[2] as u32 & CLOSE_RANGE_CLOEXEC == 0 {
-            let listed: Vec<RawFd> = self.outside.files.table.descriptors().collect();
+            let listed: Vec<RawFd> = self.files.table.descriptors().collect();
             listed
                 .into_iter()
                 .filter(|&fd| (first..=last).contains(&(fd as u32)))
@@ -298,7 +297,7 @@ impl Session<'_> {
         let result = close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1]);
         let closed = fd::RESERVED.into_iter().filter(|&fd| (first..=last).contains(&(fd as u32)));
         closed.for_each(reserve_number);
-        self.outside.files.claims.note_closed();
+        self.files.claims.note_closed();
         result
     }
 

@@ -4,8 +4,7 @@
 
 use super::location::open_path;
 use super::table::{Found, Kind, State, Version, version};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use regrow_sys::borrow;
 use regrow_sys::paths::show;
 use regrow_sys::procfs::path_of;
@@ -40,27 +39,27 @@ pub(super) fn version_at(path: &[u8]) -> Option<Version> {
 impl Session<'_> {
     /// Call once the inherited files are listed. One that has no name, and that only the rank has, is a scratch file.
     pub(crate) fn adopt_early_files(&mut self) {
-        self.outside.files.early_mappings.files = mapped().into_iter().map(|path| (path, None)).collect();
+        self.files.early_mappings.files = mapped().into_iter().map(|path| (path, None)).collect();
         let is_nameless =
             |fd| rustix::fs::fstat(borrow(fd)).is_ok_and(|it| crate::files::is_deleted(&it, &path_of(fd)));
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         let written = table
             .select(|it| it.found.kind == Kind::Regular && it.found.flags & libc::O_ACCMODE == libc::O_RDWR);
         for fd in written {
             let is_own = self.remember(Question::about(libc::SYS_unlink, fd as usize), |session| {
-                is_nameless(fd) && !super::scratch::is_open_elsewhere(session.outside.files.table[fd].inode)
+                is_nameless(fd) && !super::scratch::is_open_elsewhere(session.files.table[fd].inode)
             });
             // A rank that has started again has made it again.
             if is_own && is_nameless(fd) {
-                let shown = self.outside.files.table[fd].found.shown;
-                let all = self.outside.files.table.files().filter(|it| it.found.shown == shown);
+                let shown = self.files.table[fd].found.shown;
+                let all = self.files.table.files().filter(|it| it.found.shown == shown);
                 all.for_each(|it| it.state = State::Scratch);
             }
         }
     }
 
     pub(crate) fn note_early_mappings(&mut self) {
-        let early = &mut self.outside.files.early_mappings;
+        let early = &mut self.files.early_mappings;
         if early.files.is_empty() || early.is_replaying {
             return;
         }
@@ -69,23 +68,23 @@ impl Session<'_> {
         for (path, known) in files.iter_mut().filter(|(path, known)| !is_as_known(path, known)) {
             *known = self.identify_for_script(&show(path), libc::O_RDONLY, 0);
         }
-        self.outside.files.early_mappings.files = files;
+        self.files.early_mappings.files = files;
     }
 
     /// This process has just been restored.
     pub(crate) fn replay_early_mappings(&mut self) {
-        if self.outside.files.comes_from_archive() {
+        if self.files.comes_from_archive() {
             // They may be copies, whose contents the restore has just checked.
-            self.outside.files.early_mappings.is_replaying = false;
+            self.files.early_mappings.is_replaying = false;
             self.note_early_mappings();
         }
-        let early = &mut self.outside.files.early_mappings;
+        let early = &mut self.files.early_mappings;
         early.is_replaying = !early.files.is_empty();
     }
 
     /// Whether the path has the file with the same contents, or a copy of it if it is gone. To look would drop a lock.
     fn is_only_touched(&mut self, found: &Found) -> bool {
-        self.outside.files.table.files().all(|it| it.found.at.id != found.at.id || it.locks.locks.is_empty())
+        self.files.table.files().all(|it| it.found.at.id != found.at.id || it.locks.locks.is_empty())
             && self.find_copy_of_input(found).is_some()
             && self
                 .find_or_copy(found, Duration::ZERO)
@@ -94,7 +93,7 @@ impl Session<'_> {
 
     /// Call before anything that depends on them may leave the rank.
     pub(super) fn check_early_mappings(&mut self) {
-        let early = &mut self.outside.files.early_mappings;
+        let early = &mut self.files.early_mappings;
         if !early.is_replaying {
             return;
         }
@@ -108,7 +107,6 @@ impl Session<'_> {
                 )),
             }
         }
-        self.outside.files.early_mappings =
-            EarlyMappings { files, is_replaying: self.recorder.is_in_replay() };
+        self.files.early_mappings = EarlyMappings { files, is_replaying: self.recorder.is_in_replay() };
     }
 }

@@ -6,10 +6,10 @@ use super::child_claims::claims_of_call;
 use super::claims::Log;
 use super::table::is_listed;
 use super::{concerns_us, paths, pipes, sync_for_others};
-use crate::Session;
 use crate::fence::{self, Fence};
 use crate::outage::patiently;
 use crate::safeguards::{self, Actor, Checks};
+use crate::session::Session;
 use crate::undoing::complaint;
 use libc::*;
 use regrow_sys::process::starts_thread;
@@ -108,14 +108,14 @@ impl Session<'_> {
     /// Tells the user of what handlers have done. In replay their calls may have gone to placeholders.
     #[cold]
     pub fn report_handlers(&mut self) {
-        if self.outside.files.is_detached {
+        if self.files.is_detached {
             self.require_no_handler_news();
         }
         HAS_NEWS.store(false, SeqCst);
-        let (own, reports) = (&self.outside.files.claims, REPORTS.fetch_add(1, SeqCst));
+        let (own, reports) = (&self.files.claims, REPORTS.fetch_add(1, SeqCst));
         // If this fails they stay open, which is safe.
         let _ = Log::of_children(own.directory.clone()).end_claims(&holder(own.rank, reports));
-        self.outside.has_had_helpers = true;
+        self.files.has_had_helpers = true;
         self.warn_once("handler", || {
             format!("has {DEED}, which cannot be recorded. The job will halt if this rank fails before its next checkpoint")
         });
@@ -132,7 +132,7 @@ impl Session<'_> {
 
     /// Call as a later incarnation begins.
     pub(super) fn require_no_fence(&mut self) {
-        crate::signals::carry_termination();
+        (crate::upcalls::get().carry_termination)();
         fence::forget_raised();
         Fence::AT_RESTART.into_iter().for_each(|fence| self.require_down(fence));
         // That fence is raised again before the capture, so no receipt takes it to a copy of the job directory.
@@ -143,9 +143,9 @@ impl Session<'_> {
 
     /// Live, before a capture. The epoch advances first, so that a handler which interrupts this fences the new one.
     pub(super) fn begin_epoch(&mut self) {
-        crate::signals::carry_termination();
+        (crate::upcalls::get().carry_termination)();
         if fence::begin_epoch() {
-            self.outside.has_had_helpers = true;
+            self.files.has_had_helpers = true;
             sync_for_others();
             if flaw().is_some() {
                 fence::raise(Fence::Handler, &why_fenced());

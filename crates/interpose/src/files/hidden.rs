@@ -6,8 +6,7 @@ use super::ask::Asked;
 use super::names::Name;
 use super::pinned::LOOK_AGAIN;
 use super::table::{Inode, Kind, State, examine};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::{AT_FDCWD, SYS_renameat, SYS_unlink};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{join, parent, start_of_last};
@@ -26,7 +25,7 @@ impl Session<'_> {
         name: &Name,
         asked: Asked,
     ) -> Option<Returned> {
-        let ((id, shown), files) = (name.file?, &self.outside.files);
+        let ((id, shown), files) = (name.file?, &self.files);
         let open = files.table.select(|it| {
             it.found.shown == shown
                 && it.state != State::Scratch
@@ -38,7 +37,7 @@ impl Session<'_> {
             .filter(|_| is_plain && name.directory.host.is_none() && !files.hidden.contains_key(&shown))?;
         let is_last_on_nfs = |session: &mut Self| {
             regrow_nfs::is_regular(borrow(fd)) == Ok(true)
-                && session.outside.files.table[fd].state == State::Attached
+                && session.files.table[fd].state == State::Attached
                 && examine(borrow(fd), b"").is_ok_and(|it| it.stx_nlink == 1)
         };
         self.remember(asked.question, is_last_on_nfs).then_some(())?;
@@ -49,13 +48,13 @@ impl Session<'_> {
         let args = [directory, call.args[place.argument], directory, to.as_ptr() as usize, 0, 0];
         let places = [1, 3].map(|argument| Place { argument, ..place });
         let result = self.rename(Syscall { number: SYS_renameat, args }, places, 0, asked);
-        self.outside.files.hidden.extend((result == 0).then_some((shown, hidden)));
+        self.files.hidden.extend((result == 0).then_some((shown, hidden)));
         Some(result)
     }
 
     /// Forgets `fd`, which is about to be closed.
     pub(super) fn unlist(&mut self, fd: RawFd) {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let shown = files.table[fd].found.shown;
         let path = files.hidden.contains_key(&shown).then(|| files.table[fd].found.at.path.clone());
         files.table.remove(fd);
@@ -66,15 +65,15 @@ impl Session<'_> {
 
     /// The program is about to end.
     pub(crate) fn delete_all_hidden(&mut self) {
-        let files = &self.outside.files;
+        let files = &self.files;
         for fd in files.table.select(|it| files.hidden.contains_key(&it.found.shown)) {
-            let found = &self.outside.files.table[fd].found;
+            let found = &self.files.table[fd].found;
             self.delete_hidden(found.shown, &found.at.path.clone());
         }
     }
 
     fn delete_hidden(&mut self, shown: Inode, last_seen: &[u8]) {
-        let Some(hidden) = self.outside.files.hidden.get(&shown) else { return };
+        let Some(hidden) = self.files.hidden.get(&shown) else { return };
         let path = [&join(parent(last_seen), hidden)[..], b"\0"].concat();
         let call = Syscall { number: SYS_unlink, args: [path.as_ptr() as usize, 0, 0, 0, 0, 0] };
         let (place, asked) = (
@@ -83,6 +82,6 @@ impl Session<'_> {
         );
         let _lifted = lift_limits();
         while self.remove_name(call, place, asked) == LOOK_AGAIN {}
-        self.outside.files.hidden.remove(&shown);
+        self.files.hidden.remove(&shown);
     }
 }

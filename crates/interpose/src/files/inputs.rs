@@ -7,7 +7,7 @@ use super::file_times::{FileTime, calendar};
 use super::inventory::{counts, with_lists};
 use super::location::{THOROUGH, open_path, reopen};
 use super::table::{Found, Kind, State, Version};
-use crate::Session;
+use crate::session::Session;
 use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
 use regrow_shm::clock;
 use regrow_sys::limits::lift_limits;
@@ -67,7 +67,7 @@ fn is_past((seconds, nanoseconds): (i64, u32)) -> bool {
 impl Session<'_> {
     /// Live. `file` has just been opened.
     pub(super) fn note_input(&mut self, file: BorrowedFd, found: &mut Found) {
-        let (opened, size) = (&mut self.outside.files.inputs.opened, found.version.0);
+        let (opened, size) = (&mut self.files.inputs.opened, found.version.0);
         let is_cheap = size <= SMALL && found.flags & O_ACCMODE == O_RDONLY;
         if opened.len() >= MOST_REMEMBERED {
             opened.clear();
@@ -83,7 +83,7 @@ impl Session<'_> {
 
     fn list_small_input(&mut self, found: &Found) {
         let Some(input) = found.input.filter(|it| it.version.0 <= SMALL) else { return };
-        let (files, path) = (&mut self.outside.files, &found.at.path);
+        let (files, path) = (&mut self.files, &found.at.path);
         let is_news = match files.inputs.listed.get(path) {
             Some(listed) => listed.is_some_and(|(_, listed)| !listed.is_same_version(&input)),
             // Python's own modules would fill the list, and the resuming computer may have another file on its own disk.
@@ -103,7 +103,7 @@ impl Session<'_> {
     /// The same for a file that a process of the script has open, and that `open` opens for reading.
     pub(super) fn note_input_of_script(&mut self, found: &mut Found, open: impl FnOnce() -> Option<OwnedFd>) {
         // To open and close a file that the rank has too would drop its locks.
-        if let Some(file) = self.outside.files.table.files().find(|it| it.found.at.id == found.at.id) {
+        if let Some(file) = self.files.table.files().find(|it| it.found.at.id == found.at.id) {
             found.input = file.found.input;
         } else if found.flags & O_ACCMODE == O_RDONLY
             && found.kind != Kind::Directory
@@ -129,7 +129,7 @@ impl Session<'_> {
         {
             return found.input = None;
         }
-        let (files, changed) = (&mut self.outside.files, FileTime::new(now.changed.0, now.changed.1));
+        let (files, changed) = (&mut self.files, FileTime::new(now.changed.0, now.changed.1));
         let mut input =
             found.input.filter(|it| it.is_same_version(&now) && !changed.is_coarse()).unwrap_or(now);
         let _lifted = lift_limits();
@@ -155,7 +155,7 @@ impl Session<'_> {
 
     pub(super) fn holds_input(&mut self, file: BorrowedFd, input: &Input) -> bool {
         let _lifted = lift_limits();
-        input.is_in(&job(), file, self.outside.files.claims.rank.into(), is_past)
+        input.is_in(&job(), file, self.files.claims.rank.into(), is_past)
     }
 
     /// Opens with `O_PATH` the file that now has the path of `found`, if that is as good.
@@ -199,7 +199,7 @@ impl Session<'_> {
 
     /// Live. The file server no longer knows the file at `fd`. A copy that has taken its path takes its place.
     pub(super) fn replace_stale_input(&mut self, fd: RawFd) {
-        let found = self.outside.files.table[fd].found.clone();
+        let found = self.files.table[fd].found.clone();
         if self.find_copy_of_input(&found).is_some() && self.reattach(fd, THOROUGH).is_ok() {
             self.retake_locks();
         }
@@ -207,12 +207,12 @@ impl Session<'_> {
 
     /// In a capture. An input that was replaced from this very machine is then as if another had replaced it.
     pub(super) fn prefer_copy_to_hidden_name(&mut self, fd: RawFd) {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let Some(path) = file.former_path.clone().filter(|_| is_hidden(&file.found.at.path)) else { return };
         let mut found = file.found.clone();
         found.at.path = path;
         if self.find_copy_of_input(&found).is_some() {
-            let file = &mut self.outside.files.table[fd];
+            let file = &mut self.files.table[fd];
             (file.found.at, file.captured_version, file.is_lost) = (found.at, None, file.remains.is_some());
         }
     }
@@ -220,14 +220,13 @@ impl Session<'_> {
     /// Before a capture, which may become part of an archive. It makes no receipt.
     pub(super) fn note_inputs(&mut self) {
         for fd in self
-            .outside
             .files
             .table
             .select(|file| file.state == State::Attached && file.found.kind != Kind::Directory)
         {
-            let mut found = self.outside.files.table[fd].found.clone();
+            let mut found = self.files.table[fd].found.clone();
             self.renew_input(borrow(fd), &mut found);
-            self.outside.files.table[fd].found.input = found.input;
+            self.files.table[fd].found.input = found.input;
         }
     }
 }

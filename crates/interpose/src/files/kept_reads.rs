@@ -8,7 +8,7 @@
 //! A piece gets its shared name once it is whole and synced. If anything fails, the bytes go in the receipts.
 
 use super::claims::Log;
-use crate::Session;
+use crate::session::Session;
 use regrow_protocol::receipt::Call;
 use regrow_shm::{Board, clock};
 use regrow_sys::Role;
@@ -114,7 +114,7 @@ fn release(store: &Log, holder: Call) -> Result<()> {
 impl Session<'_> {
     /// Live. Any machine must be able to find a piece, once this one has been lost.
     pub(super) fn may_keep_reads(&mut self) -> bool {
-        let files = &self.outside.files;
+        let files = &self.files;
         files.kept_reads.period.len < MOST_KEPT
             && (files.claims.is_remote || !files.own_disk.may_move)
             && self.recorder.has_joined()
@@ -123,7 +123,7 @@ impl Session<'_> {
 
     /// Live, if [`Session::may_keep_reads`].
     pub(super) fn keep_read(&mut self, bytes: &[u8]) -> Option<Piece> {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let KeptReads { period, recent, .. } = &mut files.kept_reads;
         let holder = *period.holder.get_or_insert(self.recorder.position().0);
         let piece = Piece { holder, digest: xxh3_128(bytes) };
@@ -142,14 +142,14 @@ impl Session<'_> {
 
     /// In replay. `None` if it has been damaged or deleted.
     pub(super) fn find_kept_read(&mut self, piece: Piece) -> Option<Vec<u8>> {
-        self.outside.files.kept_reads.recent.insert(piece.holder);
+        self.files.kept_reads.recent.insert(piece.holder);
         let (bytes, _) = self.in_job_directory(|_| store().read(piece.name().as_bytes(), u64::MAX))?;
         piece.is(&bytes).then_some(bytes)
     }
 
     /// Before a capture. If the last one is durable, no replay needs what was read before that.
     pub(super) fn release_kept_reads(&mut self) {
-        let KeptReads { period, recent, earlier } = &mut self.outside.files.kept_reads;
+        let KeptReads { period, recent, earlier } = &mut self.files.kept_reads;
         if board().take_capture_durable() && !self.recorder.is_replaying_receipts() {
             earlier
                 .extract_if(.., |it| !recent.contains(it))

@@ -27,8 +27,9 @@ use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
 use super::location::{Location, THOROUGH, refresh, reopen};
 use super::scratch::is_mapped_anywhere;
 use super::write::Written;
+use crate::lease;
 use crate::outage::patiently;
-use crate::{Session, lease};
+use crate::session::Session;
 use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_pwrite64};
 use regrow_protocol::halt::MAY_BE_WRONG;
 use regrow_shm::{Board, clock};
@@ -248,16 +249,16 @@ pub fn note_unseen_reads(call: Syscall) {
 impl Session<'_> {
     /// Live: makes a call that changes what is claimed.
     pub(crate) fn execute_change(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
-        if self.outside.files.remade.is_due {
+        if self.files.remade.is_due {
             self.note_remade(claims.to_vec(), name_in(call));
         }
         let is_changed = |it: &Watched| {
             claims.iter().any(|claim| [it.at.key(), key(&(it.at.id, TIMES))].contains(&claim.key))
         };
-        self.outside.files.remade.watched.retain(|it| !is_changed(it));
+        self.files.remade.watched.retain(|it| !is_changed(it));
         let board = Role::Rank.board();
         match super::inventory::Election::of(&board, call) {
-            Some(election) => election.hold(&board, self.recorder.cut(), self.outside.files.remade.is_due),
+            Some(election) => election.hold(&board, self.recorder.cut(), self.files.remade.is_due),
             None => self.execute_write(call, claims),
         }
     }
@@ -266,14 +267,14 @@ impl Session<'_> {
     pub(super) fn execute_write(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
         let result = self.execute_leased(call);
         if result >= 0 && self.recorder.lease_end().is_some_and(|end| clock() >= end) {
-            let entry = frame(&(self.outside.files.remade.own.incarnation, claims));
+            let entry = frame(&(self.files.remade.own.incarnation, claims));
             self.in_job_directory(|log| log.write(log.open(&list_name(log.rank), OFlags::APPEND)?, &entry));
         }
         result
     }
 
     pub(super) fn follow_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let id = files.table[fd].found.at.id;
         files.remade.watched.retain_mut(|it| {
             let (first, end) = (start.max(it.span.start), it.span.end.min(start + bytes.len() as u64));
@@ -287,28 +288,28 @@ impl Session<'_> {
 
     /// Call before the change is made again. This incarnation may fail too before any checkpoint remembers that.
     pub(super) fn note_remade(&mut self, claims: Vec<Claim>, name: Vec<u8>) {
-        self.add_note(Note::Remade(self.outside.files.remade.own, claims, name));
+        self.add_note(Note::Remade(self.files.remade.own, claims, name));
     }
 
     fn add_note(&mut self, note: Note) {
         self.in_job_directory(|log| {
             log.write(log.open(&notes_name(log.rank), OFlags::APPEND)?, &frame(&note))
         });
-        self.outside.files.remade.notes.push(note);
+        self.files.remade.notes.push(note);
     }
 
     /// The writes of a run that began at `since` have just been made again. All of them lie within `span`.
     pub(super) fn watch_remade(&mut self, fd: RawFd, span: Range<u64>, since: Tick) {
-        let at = self.outside.files.table[fd].found.at.clone();
+        let at = self.files.table[fd].found.at.clone();
         let read = at.host.and_then(|_| last_read_if_shown(fd));
         read.inspect(|_| sleep(JIFFY));
         let watched = Watched { at, span, since, cut: self.recorder.cut(), later: Written::default(), read };
-        self.outside.files.remade.watched.push(watched);
+        self.files.remade.watched.push(watched);
     }
 
     /// Replay has ended within a run that began at `since`, and still holds back its writes.
     pub(super) fn doubt_writes(&mut self, fd: RawFd, since: Tick) {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (at, written) = (files.table[fd].found.at.clone(), &files.table[fd].written);
         let pieces = written.iter().flat_map(|it| it.latest(MOST_DOUBTED.0)).map(|(start, bytes)| {
             let old = bytes[..bytes.len().min(MOST_DOUBTED.1)].to_vec();
@@ -322,7 +323,7 @@ impl Session<'_> {
     /// Halts if a file has bytes of a predecessor's again, over which this rank has written. One that cannot be compared
     /// now is given up, since a later leg would not know who else has written it meanwhile.
     fn require_no_old_bytes(&mut self) {
-        for mut doubted in std::mem::take(&mut self.outside.files.remade.doubted) {
+        for mut doubted in std::mem::take(&mut self.files.remade.doubted) {
             let pieces = Vec::from_iter(doubted.pieces.iter().filter(|it| it.old != it.new));
             if !pieces.is_empty() {
                 let now = self.new_tick();
@@ -338,13 +339,13 @@ impl Session<'_> {
                 }
                 doubted.since = now;
             }
-            self.outside.files.remade.doubted.push(doubted);
+            self.files.remade.doubted.push(doubted);
         }
     }
 
     fn open_to_compare(&mut self, at: &mut Location) -> Option<OwnedFd> {
         // In replay the file may be ahead of the rank, or behind it. And to close the file would drop such a lock.
-        let is_in_replay = self.outside.files.run.is_in_doubt || self.recorder.is_replaying_receipts();
+        let is_in_replay = self.files.run.is_in_doubt || self.recorder.is_replaying_receipts();
         (!is_in_replay && !self.has_process_lock(at)).then_some(())?;
         // The writes to a copy that a resume has made are not followed.
         let found = at.follow(BRIEF).filter(|it| FileId::of(it.as_fd()).is_ok_and(|id| id == at.id))?;
@@ -358,11 +359,11 @@ impl Session<'_> {
         let own = Maker { incarnation, known: self.in_job_directory(read_list).len() };
         let notes = self.in_job_directory(|log| log.read(&notes_name(log.rank), u64::MAX));
         let notes = frames(&mut notes.unwrap_or_default().0);
-        let remade = &mut self.outside.files.remade;
+        let remade = &mut self.files.remade;
         remade.forget_incarnation();
         (remade.own, remade.notes) = (own, notes);
         self.load_calls_in_flight();
-        if self.outside.files.leg.is_new {
+        if self.files.leg.is_new {
             self.note_calls_of_last_leg();
         }
     }
@@ -370,11 +371,11 @@ impl Session<'_> {
     /// Call before a capture, and before the program ends.
     pub(crate) fn require_no_late_call(&mut self, is_ending: bool) {
         // A rank that uses no files must not wait for their server at each capture.
-        if self.outside.files.remade.own.incarnation > 0 && (is_ending || self.outside.has_had_helpers) {
+        if self.files.remade.own.incarnation > 0 && (is_ending || self.files.has_had_helpers) {
             self.require_no_late_helper();
         }
         self.review_calls_in_flight(is_ending);
-        if !self.outside.files.remade.notes.is_empty() {
+        if !self.files.remade.notes.is_empty() {
             self.settle_late_calls();
         }
         self.require_no_old_bytes();
@@ -383,7 +384,7 @@ impl Session<'_> {
     fn settle_late_calls(&mut self) {
         let list = self.in_job_directory(read_list);
         let (mut settled, mut suspects) = (0, Vec::new());
-        let (notes, mut lates) = (&self.outside.files.remade.notes, Vec::new());
+        let (notes, mut lates) = (&self.files.remade.notes, Vec::new());
         for note in notes.iter().rev() {
             match note {
                 Note::Settled(len) => settled = settled.max(*len),
@@ -412,12 +413,12 @@ impl Session<'_> {
         }
         for (by, late, name) in &suspects {
             // Only the very next incarnation is sure to have written the same bytes.
-            if by + 1 != self.outside.files.remade.own.incarnation || self.undo_harm(late).is_none() {
+            if by + 1 != self.files.remade.own.incarnation || self.undo_harm(late).is_none() {
                 self.halt_for_late_call(name);
             }
         }
         // On a file server, a write that has returned may still be in a cache.
-        let has_landed = self.outside.files.remade.watched.iter().all(|it| it.at.host.is_some());
+        let has_landed = self.files.remade.watched.iter().all(|it| it.at.host.is_some());
         if !suspects.is_empty() && has_landed {
             self.add_note(Note::Settled(list.len()));
         }
@@ -442,8 +443,8 @@ impl Session<'_> {
         let covers = |it: &Watched| {
             it.at.key() == late.key && it.span.start <= late.range.start && late.range.end <= it.span.end
         };
-        let index = self.outside.files.remade.watched.iter().position(covers)?;
-        let watched = &self.outside.files.remade.watched[index];
+        let index = self.files.remade.watched.iter().position(covers)?;
+        let watched = &self.files.remade.watched[index];
         let Watched { since, cut, read, .. } = *watched;
         let (at, range) = (watched.at.clone(), &late.range);
         let lost = watched
@@ -461,12 +462,12 @@ impl Session<'_> {
             self.recorder.await_lease();
             (self.recorder.cut() == cut && self.is_left_alone(&concerned, since)).then_some(())?;
             let file = reopen(at.find(THOROUGH)?.as_raw_fd(), OFlags::RDWR).ok()?;
-            self.outside.files.remade.watched[index].read = Some(self.mend(&file, late, &lost, read?)?);
+            self.files.remade.watched[index].read = Some(self.mend(&file, late, &lost, read?)?);
             drop(file);
             self.locked_files().into_iter().for_each(|fd| self.renew_locks(fd));
         }
         self.is_left_alone(&concerned, since).then_some(())?;
-        self.outside.files.remade.watched[index].since = now;
+        self.files.remade.watched[index].since = now;
         Some(())
     }
 

@@ -5,8 +5,8 @@ use super::claims::Log;
 use super::location::{Location, open_path};
 use super::own_disk::own_host;
 use super::table::{File, Found, Kind, State, examine, inode_of};
-use crate::Session;
 use crate::loan::reserve_number;
+use crate::session::Session;
 use regrow_shm::Board;
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::{Syscall, role};
@@ -91,26 +91,26 @@ impl Session<'_> {
     pub(crate) fn join_leg(&mut self) {
         let Some(board) = Board::inherited() else { return };
         regrow_shm::fd::RESERVED.into_iter().for_each(reserve_number);
-        let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
+        let last = std::mem::replace(&mut self.files.claims.directory, board.claims());
         let (mut last, mut fates) = (Log::of_children(last), Fates::new());
-        last.rank = self.outside.files.claims.rank;
-        self.outside.files.leg.is_new = false;
+        last.rank = self.files.claims.rank;
+        self.files.leg.is_new = false;
         if last.directory != board.solo().map_or_else(|| board.claims(), |solo| solo.claims) {
             fates = self.enter_leg(&board, &mut last);
         } else {
             self.forget_deleted();
         }
-        self.outside.files.leg.computer = computer();
-        if self.outside.files.leg.has_unknown_locks {
-            board.set_awaited_ranks(self.outside.files.claims.ranks);
+        self.files.leg.computer = computer();
+        if self.files.leg.has_unknown_locks {
+            board.set_awaited_ranks(self.files.claims.ranks);
         }
-        self.outside.files.run.made_here = board.writes_made();
-        if self.outside.files.leg.is_new && board.incarnation() == 1 {
+        self.files.run.made_here = board.writes_made();
+        if self.files.leg.is_new && board.incarnation() == 1 {
             self.reopen_files_of_archive();
         }
         // A rank that changes no file can do without the directory.
-        let _ = self.outside.files.claims.begin(board.incarnation());
-        if self.outside.files.leg.is_new {
+        let _ = self.files.claims.begin(board.incarnation());
+        if self.files.leg.is_new {
             self.carry_mappings_over(&last, &fates);
         }
         if board.incarnation() > 0 {
@@ -131,19 +131,19 @@ impl Session<'_> {
                 && rustix::fs::open(&at.path[..], access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
                     .is_ok()
         };
-        for fd in self.outside.files.table.select(is_plain) {
+        for fd in self.files.table.select(is_plain) {
             let _ = self.reattach(fd, Duration::ZERO);
         }
     }
 
     /// Whether this incarnation goes on straight from an archive, where no other has gone before it.
     pub(super) fn is_first_of_resumed_leg(&self) -> bool {
-        self.outside.files.leg.is_new && self.outside.files.claims.incarnation == 1
+        self.files.leg.is_new && self.files.claims.incarnation == 1
     }
 
     fn enter_leg(&mut self, board: &Board<impl AsFd>, last_claims: &mut Log) -> Fates {
         let is_resumed = !last_claims.directory.is_empty();
-        let (files, spans_hosts) = (&mut self.outside.files, board.spans_hosts());
+        let (files, spans_hosts) = (&mut self.files, board.spans_hosts());
         let job = open_path(CWD, parent(&board.undo())).ok();
         let leg = Leg {
             only_computer: (!spans_hosts).then(computer),
@@ -177,7 +177,7 @@ impl Session<'_> {
         let open = files.table.files().filter(|file| file.state != State::Scratch);
         open.for_each(|file| renew_host(&mut file.found.at));
         files.mappings.values_mut().for_each(|mapping| renew_host(&mut mapping.file.at));
-        let of_script = self.outside.script.named().iter_mut().map(|it| &mut it.found.at);
+        let of_script = self.helpers.files_mut(false).into_iter().map(|it| &mut it.at);
         for at in of_script.filter(|at| at.is_on_another_host() && is_still_here(at)) {
             at.host = Some(super::this_host());
         }
@@ -188,7 +188,7 @@ impl Session<'_> {
         let read_fates = |_: &mut Log| copies::fates(&board.undo(), board.first_cut());
         let fates = is_resumed.then(|| self.in_job_directory(read_fates)).flatten();
         fates.iter().for_each(|fates| self.take_copied_files(fates, renew_host));
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         files.own_disk.enter_leg(spans_hosts, board.has_real_address());
         files.run.enter_leg();
         files.claims.ticks.enter_leg();

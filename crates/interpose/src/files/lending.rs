@@ -6,9 +6,8 @@ use super::location::reopen;
 use super::reopening::with_own;
 use super::scratch::Attributes;
 use super::table::{Kind, State};
-use crate::Session;
 use crate::loan::new_family;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_sys::borrow;
 use rustix::fs::{Mode, OFlags, SeekFrom};
@@ -105,7 +104,7 @@ impl Lent {
 impl Session<'_> {
     /// Live: a child is about to start.
     pub(crate) fn require_inherited_files(&mut self) {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         let is_inherited =
             |&fd: &RawFd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.is_empty());
         let inherited: Vec<_> = table.descriptors().filter(is_inherited).chain([AT_FDCWD]).collect();
@@ -113,7 +112,7 @@ impl Session<'_> {
     }
 
     pub(crate) fn lend_files(&self) -> Lent {
-        let scratch = self.outside.files.table.select(|file| file.state == State::Scratch);
+        let scratch = self.files.table.select(|file| file.state == State::Scratch);
         Lent {
             scratch: scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect(),
             locked: self.lend_locks(),
@@ -124,14 +123,14 @@ impl Session<'_> {
 
     /// Live. Claims that cannot be ended stay open, which is safe.
     pub(crate) fn end_claims_of_children(&self) {
-        let has_gone = |family| !self.outside.children.may_have(family);
-        let _ = super::child_claims::end_claims_of_families(&self.outside.files.claims, has_gone);
+        let has_gone = |family| !self.helpers.may_have(family);
+        let _ = super::child_claims::end_claims_of_families(&self.files.claims, has_gone);
     }
 
     /// `lent` is `None` if an earlier incarnation ran the child.
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
-        self.outside.has_had_helpers = true;
-        self.outside.files.remade.reads.note_anything();
+        self.files.has_had_helpers = true;
+        self.files.remade.reads.note_anything();
         let mut is_live = false;
         let (used, locks, has_descendants, root, stdin_offset): (Vec<(RawFd, Extent)>, Vec<_>, bool, _, _) =
             self.remember(question, |session| {
@@ -143,7 +142,7 @@ impl Session<'_> {
                 }
                 session.end_claims_of_children();
                 session.require_unchanged_copies();
-                let table = &session.outside.files.table;
+                let table = &session.files.table;
                 let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
                     State::Scratch => !lent.scratch.contains(&(fd, now, Some(changed(fd)))),
                     State::Attached => {
@@ -158,22 +157,22 @@ impl Session<'_> {
                 (used, session.take_back_locks(&lent.locked), has_descendants, root, session.measure_stdin())
             });
         self.note_root(root);
-        self.outside.files.stdin_offset = stdin_offset;
-        self.outside.children.has_descendants = has_descendants;
+        self.files.stdin_offset = stdin_offset;
+        self.files.has_descendants = has_descendants;
         if !is_live {
-            self.outside.files.is_detached |= has_descendants || !locks.is_empty();
-            locks.into_iter().for_each(|(fd, held)| self.outside.files.table[fd].locks = held.lapsed());
+            self.files.is_detached |= has_descendants || !locks.is_empty();
+            locks.into_iter().for_each(|(fd, held)| self.files.table[fd].locks = held.lapsed());
         }
         for (fd, (offset, size, flags)) in used {
-            let file = &mut self.outside.files.table[fd];
+            let file = &mut self.files.table[fd];
             file.found.flags = file.found.flags & !SHARED | flags;
             if file.state != State::Detached {
                 let flags = file.found.flags;
                 self.set_flags(borrow(fd), flags);
             }
-            let file = &mut self.outside.files.table[fd];
+            let file = &mut self.files.table[fd];
             if file.state == State::Scratch {
-                self.outside.children.outdate_lent();
+                self.helpers.outdate_lent();
                 self.take_back_scratch(question, fd, size, lent.is_none());
                 let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(offset));
             } else {
@@ -213,11 +212,47 @@ impl Session<'_> {
 
     /// The program's description may be for reading only, or for appending.
     fn rewrite_scratch(&mut self, fd: RawFd, change: impl FnOnce(BorrowedFd) -> rustix::io::Result<()>) {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let result = match file.is_writable() && file.found.flags & O_APPEND == 0 {
             true => change(borrow(fd)),
             false => reopen(fd, OFlags::WRONLY).and_then(|file| change(file.as_fd())),
         };
         result.unwrap_or_else(|errno| self.halt_for_scratch(fd, errno));
+    }
+
+    /// Replay has ended.
+    pub(crate) fn require_children(&mut self) {
+        if self.helpers.has_replayed() || self.files.has_descendants {
+            self.halt_for_child();
+        }
+    }
+
+    /// Live, before a capture. What a process in the background has written is synced once it has ended.
+    pub(crate) fn look_for_descendants(&mut self) {
+        if !self.files.has_descendants {
+            return;
+        } else if !crate::loan::has_descendants() {
+            sync_for_others();
+            self.files.has_descendants = false;
+        }
+        self.end_claims_of_children();
+    }
+
+    pub(crate) fn halt_for_unseen_exchange(&mut self) -> ! {
+        self.recorder.halt(
+            "it shared memory, a socket or an eventfd with a child process, or used a pipe to one from a second thread \
+             or with `splice` or `EPOLLONESHOT`, or read a system file that it shared with one other than by `read` on the \
+             main thread. That was not recorded, and nor is a pseudo-terminal. \
+             Read and write pipes on the main thread, or use files"
+                .into(),
+        )
+    }
+
+    pub(crate) fn halt_for_child(&mut self) -> ! {
+        self.recorder.halt(
+            "it failed while a child process was running, and how far that got cannot be known. Run such \
+             programs before or after the job, or wait for them as soon as they are started"
+                .into(),
+        )
     }
 }

@@ -4,7 +4,7 @@
 //! that went on from there would skip some files, or give them twice.
 
 use super::ask::Asked;
-use crate::Session;
+use crate::session::{Layer, Session};
 use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};
 use regrow_sys::{Filled, Returned, Syscall, borrow, buffer};
 
@@ -38,7 +38,7 @@ impl Session<'_> {
         let fd = call.int(0);
         let seek =
             |offset, from| Syscall { number: SYS_lseek, args: [fd as usize, offset, from as usize, 0, 0, 0] };
-        let listing = self.outside.files.table[fd].listing.take().and_then(|mut listing| {
+        let listing = self.files.table[fd].listing.take().and_then(|mut listing| {
             // The kernel has its own answer for a directory that has been removed since.
             let is_removed = self.remember(asked.question, |session| {
                 session.require_all(asked);
@@ -58,7 +58,7 @@ impl Session<'_> {
         let left = &listing.entries[listing.given..];
         if left.is_empty() {
             let end = listing.end;
-            self.outside.files.table[fd].listing = (end == 0).then_some(listing);
+            self.files.table[fd].listing = (end == 0).then_some(listing);
             return end;
         }
         let fitting = ends(left).take_while(|&(len, _)| len <= call.args[2] as u32 as usize).last();
@@ -70,7 +70,7 @@ impl Session<'_> {
         }
         let moved =
             fitting.map(|(_, offset)| self.ask(seek(offset as usize, SEEK_SET), asked, Filled::Whole(0, 0)));
-        let file = &mut self.outside.files.table[fd];
+        let file = &mut self.files.table[fd];
         if let Some(moved) = moved {
             listing.offset = u64::try_from(moved).unwrap_or(listing.offset);
         }
@@ -84,7 +84,7 @@ impl Session<'_> {
             let call = call.with(1, chunk.as_mut_ptr() as usize).with(2, CHUNK);
             let result = self.ask(call, asked, Filled::Counted(1));
             let read = &chunk[..result.max(0) as usize];
-            let found = &mut self.outside.files.table[call.int(0)].found;
+            let found = &mut self.files.table[call.int(0)].found;
             found.offset = ends(read).last().map_or(found.offset, |(_, offset)| offset);
             if read.is_empty() {
                 return Listing {

@@ -4,6 +4,7 @@
 use super::claims::{Key, key};
 use super::own_disk::this_host;
 pub use super::reopening::reopen;
+use crate::session::Session;
 use regrow_shm::{Board, clock};
 use regrow_sys::paths::{file_name, show};
 use regrow_sys::process::sleep;
@@ -108,7 +109,7 @@ impl Location {
     }
 }
 
-impl crate::Session<'_> {
+impl Session<'_> {
     /// Live, for a file that has been found again. With only its inode number to go by, it may be a later file.
     pub(super) fn doubt_unless_identified(&mut self, at: &Location) {
         let name = file_name(&at.path);

@@ -10,7 +10,8 @@ use super::claims::{Action, Claim, Key, Log, Tick, key};
 use super::file_times::{FileTime, SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, inode_of, time_of, version, version_of};
-use crate::{Session, doubt};
+use crate::doubt;
+use crate::session::Session;
 use regrow_shm::Board;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{file_name, show};
@@ -278,7 +279,7 @@ impl Session<'_> {
             .iter()
             .find(|&&fd| !is_hdf5(fd))
             .or_else(|| locked.first().filter(|_| self.may_have_copy()))?;
-        Some(format!("has a lock on {}, which would be free meanwhile", self.outside.files.table[*fd].name()))
+        Some(format!("has a lock on {}, which would be free meanwhile", self.files.table[*fd].name()))
     }
 
     /// Live, while the rank has its lock on `fd`.
@@ -290,7 +291,7 @@ impl Session<'_> {
         let is_proof = version.0 == 0 || time_of(version).is_proof();
         let digest = (!is_proof).then(|| digest(fd, version.0)).flatten();
         self.renew_locks(fd);
-        let input = self.outside.files.table[fd].found.input.filter(|it| it.version == version);
+        let input = self.files.table[fd].found.input.filter(|it| it.version == version);
         Some(Seen { moment, version, is_proof, digest, input })
     }
 
@@ -298,7 +299,7 @@ impl Session<'_> {
     pub(super) fn end_gap(&mut self, fd: RawFd) {
         // Its own changes from now on are told from its predecessors' by their ticks.
         self.new_tick();
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let Some(seen) = file.locks.history.seen.clone() else { return };
         let gap = Gap { locked: file.found.at.clone(), start: seen.moment, end: calendar() };
         let (is_ordinary, guards_others) = (
@@ -322,13 +323,13 @@ impl Session<'_> {
         self.renew_locks(fd);
         if guards_others {
             // It was not free before the rank's last change began.
-            if self.has_unwatched_run(gap.start.tick.max(self.outside.files.last_live)) {
+            if self.has_unwatched_run(gap.start.tick.max(self.files.last_live)) {
                 let lock = show(&gap.locked.path);
                 doubt::note(&format!(
                     "lost its lock on {lock} for a while, and a child that cannot be watched may have taken it"
                 ));
             }
-            self.outside.files.table[fd].locks.history.gaps.push(gap);
+            self.files.table[fd].locks.history.gaps.push(gap);
             self.publish_gaps();
         }
     }
@@ -336,7 +337,7 @@ impl Session<'_> {
     /// Live. Tells the rank's children and its script of all its gaps.
     pub(super) fn publish_gaps(&mut self) {
         let board = Role::Rank.board();
-        let (files, mut all) = (&mut self.outside.files, History::default());
+        let (files, mut all) = (&mut self.files, History::default());
         let of_script = files.script_files.iter().map(|it| &it.history);
         for history in
             files.table.files().map(|it| &it.locks.history).chain(of_script).filter(|it| !it.gaps.is_empty())
@@ -363,10 +364,10 @@ impl Session<'_> {
         is_harmless: impl Fn(&mut Self) -> bool,
     ) {
         self.review_borrowed_locks();
-        let locked = self.outside.files.table.select(|file| !file.locks.history.gaps.is_empty());
+        let locked = self.files.table.select(|file| !file.locks.history.gaps.is_empty());
         let files = if locked.is_empty() { Vec::new() } else { open() };
         for (file, fd) in files.iter().flat_map(|file| locked.iter().map(move |&fd| (file, fd))) {
-            let mut history = std::mem::take(&mut self.outside.files.table[fd].locks.history);
+            let mut history = std::mem::take(&mut self.files.table[fd].locks.history);
             let is_cleared = |it: &_| history.cleared.contains(it);
             let (found, entry) =
                 self.in_job_directory(|log| find_intruded(log, &history.gaps, file.as_fd(), is_cleared));
@@ -376,14 +377,14 @@ impl Session<'_> {
                 self.recorder.halt(reason);
             }
             history.cleared.extend(entry);
-            self.outside.files.table[fd].locks.history = history;
+            self.files.table[fd].locks.history = history;
         }
     }
 
     /// The same for a file that is open.
     pub(super) fn require_no_intruder_in(&mut self, fd: RawFd) {
         let is_restaged = |session: &mut Self| {
-            let Found { input, at, .. } = &session.outside.files.table[fd].found;
+            let Found { input, at, .. } = &session.files.table[fd].found;
             let earlier = input.filter(|it| (it.id, Some(it.version)) != (at.id, version(borrow(fd))));
             earlier.is_some_and(|input| session.holds_input(borrow(fd), &input))
         };
@@ -392,7 +393,7 @@ impl Session<'_> {
 
     /// After an open or a read, live or not. A version that the rank had before a failure is not from the gap that followed.
     pub(super) fn note_read_under_locks(&mut self, fd: RawFd) {
-        let table = &mut self.outside.files.table;
+        let table = &mut self.files.table;
         let time = time_of(table[fd].found.version);
         let is_recent =
             |history: &History| history.seen.as_ref().is_some_and(|seen| seen.moment.time <= time.0);

@@ -16,8 +16,7 @@ use super::lock_gaps::History;
 use super::lock_holders::{self, Vigil};
 use super::lock_records::{Lock, Owner, Strength};
 use super::table::{File, State};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::clock;
@@ -114,7 +113,7 @@ pub(super) fn await_all_ranks(log: &Log) -> rustix::io::Result<()> {
 impl Session<'_> {
     fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
         let fd = call.int(0);
-        request(call, self.outside.files.table[fd].found.flags, |whence| {
+        request(call, self.files.table[fd].found.flags, |whence| {
             self.remember(asked.question, |session| {
                 session.require(fd);
                 origin(fd, whence)
@@ -126,10 +125,10 @@ impl Session<'_> {
     pub(super) fn adopt_locks(&mut self, question: Question, locks: Vec<(RawFd, Lock)>) {
         for (fd, lock) in locks {
             self.add_lock(fd, lock);
-            self.outside.files.table[fd].locks.is_lapsed = self.outside.files.is_detached;
+            self.files.table[fd].locks.is_lapsed = self.files.is_detached;
         }
         for fd in self.locked_files() {
-            self.outside.files.table[fd].locks.history.seen = self.remember(question, |session| {
+            self.files.table[fd].locks.history.seen = self.remember(question, |session| {
                 session.in_job_directory(|_| lock_holders::enlist());
                 session.renew_locks(fd);
                 session.record_locks(fd);
@@ -146,25 +145,25 @@ impl Session<'_> {
     /// doing, and so does what it has written to a locked file. Returns what is now held on each.
     pub(super) fn take_back_locks(&mut self, lent: &[RawFd]) -> Vec<(RawFd, Held)> {
         let mut all = Vec::new();
-        for fd in self.outside.files.table.select(|file| file.state != State::Detached) {
+        for fd in self.files.table.select(|file| file.state != State::Detached) {
             let shown = self.shown_locks(fd);
             if !shown.is_empty() || lent.contains(&fd) {
-                let locks = &mut self.outside.files.table[fd].locks.locks;
+                let locks = &mut self.files.table[fd].locks.locks;
                 locks.retain(|lock| lock.owner == Owner::Process);
                 locks.extend(shown);
                 self.record_locks(fd);
-            } else if self.outside.files.table[fd].locks.locks.is_empty() {
+            } else if self.files.table[fd].locks.locks.is_empty() {
                 continue;
             }
             self.prepare_locks_for_capture(fd);
-            all.push((fd, self.outside.files.table[fd].locks.clone()));
+            all.push((fd, self.files.table[fd].locks.clone()));
         }
         all
     }
 
     /// Those on the rank's description, which a child shares.
     fn shown_locks(&self, fd: RawFd) -> Vec<Lock> {
-        let is_in_kernel = fd >= 0 && self.outside.files.table[fd].locks.borrowed_at.is_none();
+        let is_in_kernel = fd >= 0 && self.files.table[fd].locks.borrowed_at.is_none();
         let shown = if is_in_kernel { locks_shown_by("self", fd) } else { Vec::new() };
         shown.into_iter().filter(|lock| lock.owner != Owner::Process).collect()
     }
@@ -205,7 +204,7 @@ impl Session<'_> {
         };
         // The kernel gives up a `flock` before it tries for one of the other strength.
         let is_converted = |held: &Lock| held.owner == Owner::Flock && held.strength != wanted.strength;
-        if wanted.owner == Owner::Flock && self.outside.files.table[fd].locks.locks.iter().any(is_converted) {
+        if wanted.owner == Owner::Flock && self.files.table[fd].locks.locks.iter().any(is_converted) {
             self.weaken(fd, &everything(Owner::Flock), true);
         }
         self.weaken(fd, &wanted, true);
@@ -214,7 +213,7 @@ impl Session<'_> {
             return self.ask(call, asked, Filled::Whole(0, 0));
         }
         self.settle();
-        self.outside.files.note_news();
+        self.files.note_news();
         let recalled = self.recorder.recall();
         let is_live = matches!(recalled, Recalled::Live);
         attempt.is_live = is_live;
@@ -239,7 +238,7 @@ impl Session<'_> {
         };
         if let Some(seen) = seen {
             self.add_lock(fd, wanted);
-            let files = &mut self.outside.files;
+            let files = &mut self.files;
             let held = &mut files.table[fd].locks;
             (held.history.seen, held.is_lapsed) = (seen, held.is_lapsed || !is_live);
             files.is_detached |= !is_live;
@@ -300,7 +299,7 @@ impl Session<'_> {
     /// After a refusal that no record explains. Whether to ask again, because a replaced rank may be in the way.
     fn awaits_replaced_holder(&mut self, fd: RawFd, vigil: &mut Vigil) -> bool {
         if vigil.is_in_vain() {
-            let name = self.outside.files.table[fd].name();
+            let name = self.files.table[fd].name();
             self.recorder.halt(format!("it cannot lock {name}: {}", lock_holders::STILL_HELD));
         } else if vigil.is_long() {
             self.warn_of_replaced_holder(fd);
@@ -309,7 +308,7 @@ impl Session<'_> {
     }
 
     fn warn_of_replaced_holder(&mut self, fd: RawFd) {
-        let name = self.outside.files.table[fd].name();
+        let name = self.files.table[fd].name();
         self.warn_once("holder", || format!("waits to lock {name}: {}", lock_holders::STILL_HELD));
     }
 
@@ -321,7 +320,7 @@ impl Session<'_> {
 
     /// A file server's client drops its cache when it is granted a lock.
     fn refresh_for_borrowed(&mut self, fd: RawFd) {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         let id = table[fd].found.at.id;
         for fd in table
             .select(|it| it.state == State::Attached && it.found.at.id == id && it.found.at.host.is_none())
@@ -344,7 +343,7 @@ impl Session<'_> {
 
     fn acquire(&mut self, fd: RawFd, wanted: &Lock, may_borrow: bool) -> Returned {
         let key = self.key_of(fd);
-        let held = &mut self.outside.files.table[fd].locks;
+        let held = &mut self.files.table[fd].locks;
         held.is_lapsed &= !held.locks.is_empty();
         self.in_job_directory(|_| lock_holders::enlist());
         self.renew_locks(fd);
@@ -377,7 +376,7 @@ impl Session<'_> {
                 continue;
             }
             self.add_lock(fd, wanted.clone());
-            let held = &mut self.outside.files.table[fd].locks;
+            let held = &mut self.files.table[fd].locks;
             let was_borrowed = held.borrowed_at;
             held.borrowed_at = was_borrowed.or(is_refused.then(clock));
             self.record_locks(fd);
@@ -385,11 +384,11 @@ impl Session<'_> {
             if self.obstacle(fd, wanted).is_none() && (!is_refused || self.borrow_lock(fd, key, wanted)) {
                 if is_refused {
                     self.refresh_for_borrowed(fd);
-                    self.warn_of_borrowing(&self.outside.files.table[fd].name());
+                    self.warn_of_borrowing(&self.files.table[fd].name());
                 }
                 return 0;
             }
-            let table = &mut self.outside.files.table;
+            let table = &mut self.files.table;
             table[fd].locks.cut(wanted);
             table[fd].locks.borrowed_at = was_borrowed;
             before.iter().for_each(|(fd, lock)| table[*fd].locks.add(lock.clone()));
@@ -400,7 +399,7 @@ impl Session<'_> {
     }
 
     fn obstacle(&mut self, fd: RawFd, wanted: &Lock) -> Option<Lock> {
-        if std::mem::take(&mut self.outside.files.leg.has_unknown_locks) {
+        if std::mem::take(&mut self.files.leg.has_unknown_locks) {
             self.in_job_directory(|log| await_all_ranks(log));
         }
         let key = self.key_of(fd);
@@ -409,9 +408,9 @@ impl Session<'_> {
 
     fn add_lock(&mut self, fd: RawFd, lock: Lock) {
         for owner in self.owners(fd, lock.owner) {
-            self.outside.files.table[owner].locks.cut(&lock);
+            self.files.table[owner].locks.cut(&lock);
         }
-        self.outside.files.table[fd].locks.locks.push(lock);
+        self.files.table[fd].locks.locks.push(lock);
     }
 
     /// Gives up whatever the rank holds beyond `wanted` in that range. The table changes between the two receipts, so a
@@ -425,12 +424,12 @@ impl Session<'_> {
         self.leave_history_to_script(fd);
         let mut weakened = Vec::new();
         for owner in self.owners(fd, wanted.owner) {
-            let held = &mut self.outside.files.table[owner].locks;
+            let held = &mut self.files.table[owner].locks;
             let pieces = held.cut(wanted).into_iter().map(|it| Lock { strength: wanted.strength, ..it });
             weakened.extend(pieces);
         }
         let kept = weakened.iter().filter(|it| it.strength != Strength::None).cloned();
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let held = &mut files.table[fd].locks;
         held.locks.extend(kept);
         held.is_lapsed |= files.is_detached;
@@ -450,10 +449,10 @@ impl Session<'_> {
 
     /// `fd` is about to be closed. The kernel is left to release what it will, since a child may have the description too.
     pub(super) fn release_locks(&mut self, fd: RawFd) {
-        if self.outside.files.table[fd].found.flags & O_PATH == 0 {
+        if self.files.table[fd].found.flags & O_PATH == 0 {
             self.weaken(fd, &everything(Owner::Process), false);
         }
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         if !table[fd].locks.locks.is_empty() && table.duplicates(fd) == [fd] {
             self.hold_for_mappings(fd);
         }
@@ -461,7 +460,7 @@ impl Session<'_> {
     }
 
     fn release_description(&mut self, fd: RawFd) {
-        if self.outside.files.table.duplicates(fd) == [fd] {
+        if self.files.table.duplicates(fd) == [fd] {
             self.leave_locks_to_script(fd);
             [Owner::Description, Owner::Flock]
                 .into_iter()
@@ -471,16 +470,16 @@ impl Session<'_> {
 
     /// The mapping that kept `fd` open is ending.
     pub(super) fn close_holder(&mut self, fd: RawFd) {
-        if self.outside.files.table.contains(fd) {
+        if self.files.table.contains(fd) {
             self.release_description(fd);
-            self.outside.files.table.remove(fd);
+            self.files.table.remove(fd);
             Syscall { number: SYS_close, args: [fd as usize, 0, 0, 0, 0, 0] }.execute();
         }
     }
 
     /// The program is about to end. A process that goes on to restore its script keeps its descriptors meanwhile.
     pub(crate) fn release_all_locks(&mut self) {
-        let is_lost = matches!(self.outside.script, crate::script::Script::Lost(_));
+        let is_lost = self.helpers.lost_files().is_some();
         for fd in self.locked_files() {
             let is_handed_over = self.leave_locks_to_script(fd);
             self.weaken(fd, &everything(Owner::Process), is_lost);
@@ -491,21 +490,21 @@ impl Session<'_> {
     }
 
     pub(super) fn key_of(&self, fd: RawFd) -> Key {
-        self.outside.files.table[fd].found.at.key()
+        self.files.table[fd].found.at.key()
     }
 
     pub(super) fn locked_files(&self) -> Vec<RawFd> {
-        self.outside.files.table.select(|file| !file.locks.locks.is_empty())
+        self.files.table.select(|file| !file.locks.locks.is_empty())
     }
 
     pub(super) fn has_process_lock(&self, at: &Location) -> bool {
         let has = |file: &File| file.locks.locks.iter().any(|it| it.owner == Owner::Process);
-        !self.outside.files.table.select(|file| file.found.at.id == at.id && has(file)).is_empty()
+        !self.files.table.select(|file| file.found.at.id == at.id && has(file)).is_empty()
     }
 
     /// The descriptions whose locks of this kind are one with those of `fd`.
     fn owners(&self, fd: RawFd, owner: Owner) -> Vec<RawFd> {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         match owner {
             Owner::Process => {
                 table.select(|it| !it.locks.locks.is_empty() && it.found.shown == table[fd].found.shown)
@@ -515,22 +514,21 @@ impl Session<'_> {
     }
 
     fn locks_replaced_by(&self, fd: RawFd, wanted: &Lock) -> Vec<(RawFd, Lock)> {
-        let of =
-            |fd: RawFd| self.outside.files.table[fd].locks.locks.iter().map(move |lock| (fd, lock.clone()));
+        let of = |fd: RawFd| self.files.table[fd].locks.locks.iter().map(move |lock| (fd, lock.clone()));
         let all = self.owners(fd, wanted.owner).into_iter().flat_map(of);
         all.filter(|(_, held)| held.owner == wanted.owner && held.meets(wanted)).collect()
     }
 
     /// All that the rank holds on the file, through any description.
     pub(super) fn locks_on(&self, fd: RawFd) -> Vec<Lock> {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         self.owners(fd, Owner::Process).into_iter().flat_map(|fd| table[fd].locks.locks.clone()).collect()
     }
 
     /// Call after the kernel has granted a lock, and before it is told to release one.
     pub(super) fn list_kernel_locks(&mut self) {
         let is_in_kernel = |file: &&mut File| !file.locks.is_lapsed && file.locks.borrowed_at.is_none();
-        let files = self.outside.files.table.files().filter(is_in_kernel);
+        let files = self.files.table.files().filter(is_in_kernel);
         let all =
             files.flat_map(|file| file.locks.locks.iter().map(|lock| (file.found.at.key(), lock.clone())));
         let all = Vec::from_iter(all);
@@ -544,7 +542,7 @@ impl Session<'_> {
         self.list_kernel_locks();
         // A rank that has been replaced must not undo what its successor has written down.
         self.wait_out("use the job directory", |session| {
-            let (draft, record) = session.outside.files.claims.draft_locks(key, &locks)?;
+            let (draft, record) = session.files.claims.draft_locks(key, &locks)?;
             let record = record.as_ptr() as usize;
             let call = match &draft {
                 Some(draft) => {
@@ -568,25 +566,25 @@ impl Session<'_> {
     }
 
     pub(super) fn prepare_locks_for_capture(&mut self, fd: RawFd) {
-        let held = &self.outside.files.table[fd].locks;
+        let held = &self.files.table[fd].locks;
         if !held.locks.is_empty() && !held.is_lapsed {
             if held.borrowed_at.is_some() {
                 self.retake(fd);
             }
             let seen = self.see(fd);
-            self.outside.files.table[fd].locks.history.advance(seen);
+            self.files.table[fd].locks.history.advance(seen);
             self.renew_locks(fd);
         }
     }
 
     /// This process has just been restored.
     pub(super) fn lose_locks(&mut self) {
-        self.outside.files.table.files().for_each(|file| file.locks.is_lapsed = true);
+        self.files.table.files().for_each(|file| file.locks.is_lapsed = true);
     }
 
     /// Replay has ended.
     pub(super) fn retake_locks(&mut self) {
-        let table = &mut self.outside.files.table;
+        let table = &mut self.files.table;
         for file in table.files() {
             file.locks.is_lapsed &= !file.locks.locks.is_empty();
         }
@@ -605,11 +603,11 @@ impl Session<'_> {
     /// Live. The replaced rank may have lost the lock by now.
     pub(super) fn review_borrowed_locks(&mut self) {
         let is_due = |file: &File| file.locks.borrowed_at.is_some_and(|at| clock() > at + BORROWED_FOR);
-        self.outside.files.table.select(is_due).into_iter().for_each(|fd| self.retake(fd));
+        self.files.table.select(is_due).into_iter().for_each(|fd| self.retake(fd));
     }
 
     fn retake(&mut self, fd: RawFd) {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let (name, at, locks) = (file.name(), file.found.at.clone(), file.locks.locks.clone());
         let (doing, is_lapsed) = (format!("holding a lock on {name}"), file.locks.is_lapsed);
         if is_lapsed {
@@ -617,14 +615,14 @@ impl Session<'_> {
         }
         let is_borrowed = self.retake_or_halt(fd, &at, &locks, &doing);
         locks.iter().filter(|_| is_borrowed && is_lapsed).for_each(|_| self.refresh_for_borrowed(fd));
-        let held = &mut self.outside.files.table[fd].locks;
+        let held = &mut self.files.table[fd].locks;
         (held.is_lapsed, held.borrowed_at) = (false, is_borrowed.then(clock));
         if is_lapsed || !is_borrowed {
             self.list_kernel_locks();
             self.end_gap(fd);
         }
         let seen = self.see(fd);
-        self.outside.files.table[fd].locks.history.advance(seen);
+        self.files.table[fd].locks.history.advance(seen);
     }
 
     /// Says whether any of them had to be borrowed.
@@ -660,10 +658,10 @@ impl Session<'_> {
     /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
     /// `last` has the claims of the archive's leg, unless the job has been copied, and its files are others.
     pub(super) fn carry_locks_over(&mut self, last: Option<&Log>) {
-        self.outside.files.table.files().for_each(|file| file.locks.history.enter_leg(last));
-        self.outside.files.last_live = 0;
+        self.files.table.files().for_each(|file| file.locks.history.enter_leg(last));
+        self.files.last_live = 0;
         let locked = self.locked_files();
-        let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
+        let name = locked.first().map(|&fd| self.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };
         if self.in_job_directory(|log| Ok(log.parts()?.contains_key(&log.rank))) {
             return;

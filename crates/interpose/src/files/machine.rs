@@ -5,7 +5,6 @@ use super::early_mappings::version_at;
 use super::paths::SSSD;
 use super::stand_ins::areas_in;
 use super::table::Version;
-use crate::Outside;
 use libc::{AF_INET, AF_INET6, AF_UNIX};
 use regrow_code::{Client, Found};
 use regrow_snapshot::{Origin, Substitute, Surroundings};
@@ -72,11 +71,9 @@ fn keep(path: &[u8]) -> Option<Vec<u8>> {
     client.locate(&name).ok()
 }
 
-impl Outside {
-    pub const SURROUNDINGS: Surroundings = SURROUNDINGS;
-
+impl super::Files {
     /// The files that a restore is to map in the place of others.
     pub fn substitutes(&self) -> Vec<Substitute> {
-        substitutes().into_iter().chain(super::mapping::substitutes(&self.files.mappings)).collect()
+        substitutes().into_iter().chain(super::mapping::substitutes(&self.mappings)).collect()
     }
 }

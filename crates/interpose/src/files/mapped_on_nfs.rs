@@ -5,7 +5,7 @@ use super::file_times::FileTime;
 use super::location::Location;
 use super::reopening::with_own;
 use super::table::{Kind, examine};
-use crate::Session;
+use crate::session::Session;
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, CWD, OFlags, Statx, StatxFlags};
 use std::collections::BTreeMap;
@@ -50,7 +50,7 @@ fn refresh(at: &mut Location, known: Known) -> rustix::io::Result<Known> {
 impl Session<'_> {
     /// It makes no receipt.
     pub(super) fn refresh_mappings(&mut self, may_have_received: bool) {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         if !(files.own_disk.spans_hosts && (may_have_received || files.has_learnt)) {
             return;
         }
@@ -66,7 +66,7 @@ impl Session<'_> {
                 Known::Exempt => known,
                 _ => self.persist("read a file that it has mapped", |_| refresh(&mut at, known)),
             };
-            self.outside.files.mapped_on_nfs.0.insert(id, (at, known));
+            self.files.mapped_on_nfs.0.insert(id, (at, known));
         }
     }
 }

@@ -18,9 +18,8 @@ use super::stand_ins::{self, areas_in};
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::turns::{self, Ask};
 use super::{Files, MOST_RECORDED};
-use crate::Session;
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::session::{Layer, Question, Session};
+use crate::threads::Patience;
 use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
@@ -237,7 +236,7 @@ pub fn before_remapping(call: Syscall, give_up_watching: fn(&str)) -> Option<Ret
         return if is_tracked {
             turns::enter(Ask::Mapping, remap)
         } else {
-            threads::enter(Patience::Endless, remap)
+            Session::enter(Patience::Endless, remap)
         }?;
     }
     None
@@ -307,13 +306,13 @@ pub(super) fn mappings_of_scratch(fd: RawFd) -> Vec<Syscall> {
 impl Session<'_> {
     /// A scratch file has been given a name, so others can reach it. One of its mappings is made again, as one of any other file.
     pub(super) fn map_linked(&mut self, call: Syscall, descriptions: &[RawFd]) {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         let access = |fd: &RawFd| {
             [O_RDONLY, O_RDWR].iter().position(|&it| it == table[*fd].found.flags & (O_ACCMODE | O_PATH))
         };
         let fd = descriptions.iter().copied().max_by_key(access).expect("one was linked");
         if self.map_by(exchange, call.with(4, fd as usize)) < 0 {
-            let name = self.outside.files.table[fd].name();
+            let name = self.files.table[fd].name();
             self.recorder.halt(format!("{name} cannot be mapped into its memory again"));
         }
     }
@@ -324,8 +323,8 @@ impl Session<'_> {
 
     fn map_by(&mut self, execute: fn(Syscall) -> Returned, call: Syscall) -> Returned {
         let fd = call.int(4);
-        if self.outside.files.table[fd].state == State::Scratch {
-            if self.outside.children.has_replayed() {
+        if self.files.table[fd].state == State::Scratch {
+            if self.helpers.has_replayed() {
                 self.halt_for_unseen_exchange();
             }
             return call.execute();
@@ -339,7 +338,7 @@ impl Session<'_> {
             session.require_no_intruder_in(fd);
             is_replayed = false;
             let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
-            let Found { kind, at, .. } = session.outside.files.table[fd].found.clone();
+            let Found { kind, at, .. } = session.files.table[fd].found.clone();
             let goes_by_time = (is_protected || !is_small_and_read_only) && !is_for_storing(call);
             let since = session.new_tick();
             let seen = match goes_by_time && kind == Kind::Regular {
@@ -351,13 +350,13 @@ impl Session<'_> {
         if result < 0 {
             return result;
         }
-        let file = self.outside.files.table[fd].found.clone();
+        let file = self.files.table[fd].found.clone();
         let mut mapping = Mapping {
             call: call.with(0, result as usize),
             file,
             seen,
             since,
-            description: self.outside.files.table.description(fd),
+            description: self.files.table.description(fd),
             holder: None,
             digest: None,
             is_recorded: false,
@@ -369,7 +368,7 @@ impl Session<'_> {
             is_replayed,
             is_retraced: false,
             is_watched: false,
-            inode: self.outside.files.table[fd].inode,
+            inode: self.files.table[fd].inode,
             pages: None,
             semaphore: None,
         };
@@ -424,13 +423,13 @@ impl Session<'_> {
                 self.halt_for_address(&mapping);
             }
             mapping.call.args[0] = address as usize;
-            self.outside.files.is_detached = true;
+            self.files.is_detached = true;
         }
         self.add_mapping(mapping)
     }
 
     fn add_mapping(&mut self, mapping: Mapping) -> Returned {
-        let (range, mappings) = (mapping.addresses(), &mut self.outside.files.mappings);
+        let (range, mappings) = (mapping.addresses(), &mut self.files.mappings);
         let Some(slot) = (0..SLOTS).find(|&slot| ADDRESSES[slot][1].load(Relaxed) == 0) else {
             self.recorder.halt(format!(
                 "it has more than {SLOTS} files mapped into its memory, which is too many to follow"
@@ -439,7 +438,7 @@ impl Session<'_> {
         let is_semaphore = mapping.semaphore.is_some();
         mapping.occupy(slot, mappings);
         if is_semaphore {
-            self.outside.files.set_trap();
+            self.files.set_trap();
         }
         range.start as i64
     }
@@ -448,8 +447,7 @@ impl Session<'_> {
         if !mapping.may_store() || protection & PROT_WRITE == 0 {
             return;
         }
-        if let [fd, ..] =
-            self.outside.files.table.select(|it| it.is_copy && it.found.shown == mapping.file.shown)[..]
+        if let [fd, ..] = self.files.table.select(|it| it.is_copy && it.found.shown == mapping.file.shown)[..]
         {
             self.halt_for_copy(fd);
         }
@@ -480,36 +478,36 @@ impl Session<'_> {
                  rank fails before a checkpoint without that mapping"
             )
         });
-        self.outside.has_writable_mapping = true;
+        self.files.has_writable_mapping = true;
     }
 
     /// The program is about to unmap some of it, or to do something else to it that a copy would not bear.
     fn remap(&mut self, slot: usize, call: Syscall) {
         self.settle();
-        let (own, changed) = (self.outside.files.mappings[&slot].addresses(), addresses(call));
+        let (own, changed) = (self.files.mappings[&slot].addresses(), addresses(call));
         let is_ended = matches!(call.number, SYS_munmap | SYS_mmap)
             && changed.start <= own.start
             && own.end <= changed.end;
-        let mapping = self.outside.files.mappings.get_mut(&slot).expect("the slot is in use");
+        let mapping = self.files.mappings.get_mut(&slot).expect("the slot is in use");
         if is_ended && (mapping.pages.is_some() || mapping.semaphore.is_some()) {
             return self.end_mapping(slot);
         } else if mapping.semaphore.take().is_some() && mapping.is_replayed {
             self.halt_for_semaphore();
         }
         let was_unchanged = self.was_unchanged(slot, call.number);
-        let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+        let mut mapping = self.files.mappings.remove(&slot).expect("the slot is in use");
         if mapping.is_replayed && !was_unchanged {
             self.halt_for_mapping(&mapping);
         } else if mapping.is_replayed && !(is_ended && mapping.is_recorded) {
             self.map_real_file(&mut mapping);
         }
         if is_ended {
-            self.outside.files.mappings.insert(slot, mapping);
+            self.files.mappings.insert(slot, mapping);
             return self.end_mapping(slot);
         }
         (mapping.is_recorded, mapping.digest, mapping.pages) = (false, None, None);
         mapping.is_whole &= call.number == SYS_madvise;
-        self.outside.files.is_detached |= mapping.is_replayed;
+        self.files.is_detached |= mapping.is_replayed;
         if call.number == SYS_mprotect {
             self.note_if_writable(&mut mapping, call.int(2));
         } else if call.number == SYS_munmap && changed.start <= own.start {
@@ -518,7 +516,7 @@ impl Session<'_> {
         } else if call.number == SYS_munmap && own.end <= changed.end {
             mapping.call.args[1] = changed.start - own.start;
         }
-        mapping.occupy(slot, &mut self.outside.files.mappings);
+        mapping.occupy(slot, &mut self.files.mappings);
     }
 
     /// Makes a call to `mremap`, and follows the mapping to its new place and length.
@@ -527,7 +525,7 @@ impl Session<'_> {
         let Some(slot) = slots_in(from.start..from.start + 1).next().filter(|_| result >= 0) else {
             return result;
         };
-        let old = self.outside.files.mappings.get_mut(&slot).expect("the slot is in use");
+        let old = self.files.mappings.get_mut(&slot).expect("the slot is in use");
         let own = old.addresses();
         let is_ended = own.start == from.start && own.end <= from.end && call.int(3) & MREMAP_DONTUNMAP == 0;
         let offset = old.call.args[5] + (from.start - own.start);
@@ -544,7 +542,7 @@ impl Session<'_> {
         if call.args[2] > call.args[1]
             && moved.may_store()
             && !moved.is_scratch
-            && self.outside.has_writable_mapping
+            && self.files.has_writable_mapping
         {
             self.keep_mapped(&moved);
         }
@@ -555,16 +553,16 @@ impl Session<'_> {
     fn was_unchanged(&mut self, slot: usize, call: i64) -> bool {
         self.remember(Question::about(call, 0), |session| {
             session.attach_followed(slot);
-            let mut mapping = session.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            let mut mapping = session.files.mappings.remove(&slot).expect("the slot is in use");
             let file = mapping.file_now();
             let is_unchanged = session.is_unchanged(&mapping, file.as_ref());
-            session.outside.files.mappings.insert(slot, mapping);
+            session.files.mappings.insert(slot, mapping);
             is_unchanged
         })
     }
 
     fn slots_of(&self, fd: RawFd) -> Vec<usize> {
-        let (found, mappings) = (&self.outside.files.table[fd].found, self.outside.files.mappings.iter());
+        let (found, mappings) = (&self.files.table[fd].found, self.files.mappings.iter());
         let is_of = |it: &Mapping| it.is_of(found.shown) && it.file.at.id == found.at.id && !it.is_scratch;
         mappings.filter(|(_, mapping)| is_of(mapping)).map(|(&slot, _)| slot).collect()
     }
@@ -573,18 +571,18 @@ impl Session<'_> {
     pub(super) fn check_mappings_of(&mut self, fd: RawFd) {
         for slot in self.slots_of(fd) {
             let was_unchanged = self.was_unchanged(slot, SYS_unlink);
-            let mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            let mapping = self.files.mappings.remove(&slot).expect("the slot is in use");
             if mapping.is_replayed && mapping.pages.is_none() && !was_unchanged {
                 self.halt_for_mapping(&mapping);
             }
-            self.outside.files.mappings.insert(slot, mapping);
+            self.files.mappings.insert(slot, mapping);
         }
     }
 
     /// The file at `fd` has become a scratch file. Replay has made it `anew`, and that takes the place of its copies.
     pub(super) fn move_mappings_to_scratch(&mut self, fd: RawFd, anew: Option<&OwnedFd>) {
         for slot in self.slots_of(fd) {
-            let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            let mut mapping = self.files.mappings.remove(&slot).expect("the slot is in use");
             match anew {
                 Some(anew) if mapping.is_recorded => self.put_behind(&mapping, anew),
                 None if !mapping.is_replayed => {}
@@ -592,16 +590,16 @@ impl Session<'_> {
             }
             (mapping.is_scratch, mapping.is_watched, mapping.pages) = (true, false, None);
             (mapping.is_replayed, mapping.is_retraced) = (false, false);
-            self.outside.files.mappings.insert(slot, mapping);
+            self.files.mappings.insert(slot, mapping);
         }
     }
 
     pub(super) fn end_mapping(&mut self, slot: usize) {
-        let mapping = self.outside.files.mappings.remove(&slot);
+        let mapping = self.files.mappings.remove(&slot);
         mapping.iter().filter_map(|it| it.holder).for_each(|fd| self.close_holder(fd));
         ADDRESSES[slot][1].store(0, Relaxed);
         if mapping.is_some_and(|it| it.semaphore.is_some()) {
-            self.outside.files.set_trap();
+            self.files.set_trap();
         }
     }
 
@@ -616,12 +614,12 @@ impl Session<'_> {
                     let mut bytes = vec![0; MOST_RECORDED];
                     let numbers: Vec<usize> =
                         question.decode(&outcome, &mut bytes).unwrap_or_else(|| self.stray());
-                    let mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+                    let mapping = self.files.mappings.remove(&slot).expect("the slot is in use");
                     for (number, page) in numbers.into_iter().zip(bytes.chunks(PAGE)) {
                         mapped_pages::put(mapping.call, number, page)
                             .unwrap_or_else(|| self.halt_for_address(&mapping));
                     }
-                    self.outside.files.mappings.insert(slot, mapping);
+                    self.files.mappings.insert(slot, mapping);
                 }
                 Recalled::Live => {
                     let changes = changes.get_or_insert_with(|| self.changed_pages(slot).into_iter());
@@ -632,17 +630,17 @@ impl Session<'_> {
                     self.recorder.note(Some(question.encode(&numbers, &pages.concat())));
                 }
             }
-            self.outside.files.windows.note_news();
+            self.files.windows.note_news();
         }
     }
 
     fn changed_pages(&mut self, slot: usize) -> Vec<(usize, Vec<u8>)> {
         self.attach();
         self.attach_followed(slot);
-        if self.outside.files.mappings[&slot].is_lost {
+        if self.files.mappings[&slot].is_lost {
             return Vec::new();
         }
-        let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+        let mut mapping = self.files.mappings.remove(&slot).expect("the slot is in use");
         let pages = mapping.pages.as_mut().expect("it is followed");
         let changes = self.persist("read a file that it has mapped", |log| {
             let is_stored_into = || log.may_be_stored_into(mapping.file.at.key());
@@ -653,7 +651,7 @@ impl Session<'_> {
         {
             self.sync_mapped(&mapping, file.as_fd());
         }
-        self.outside.files.mappings.insert(slot, mapping);
+        self.files.mappings.insert(slot, mapping);
         changes
     }
 
@@ -663,7 +661,7 @@ impl Session<'_> {
 
     /// Live. Puts the real file, as it is now, in the place of the copy of a mapping that is followed.
     fn attach_followed(&mut self, slot: usize) {
-        let mappings = &mut self.outside.files.mappings;
+        let mappings = &mut self.files.mappings;
         if !mappings[&slot].is_replayed || mappings[&slot].pages.is_none() {
             return;
         }
@@ -677,18 +675,18 @@ impl Session<'_> {
             (mapping.pages, mapping.is_replayed) = (Some(pages), false);
             // Closing any descriptor of a file drops its locks.
             drop(file);
-            let same = self.outside.files.table.files().filter(|file| mapping.is_of(file.found.shown));
+            let same = self.files.table.files().filter(|file| mapping.is_of(file.found.shown));
             same.for_each(|file| file.locks.is_lapsed = true);
             self.retake_locks();
         } else if !mapping.is_orphaned || !self.is_unchanged(&mapping, None) {
             self.halt_for_mapping(&mapping);
         }
-        self.outside.files.mappings.insert(slot, mapping);
+        self.files.mappings.insert(slot, mapping);
     }
 
     /// `fd` is the last descriptor of a description that has locks, and is about to be closed.
     pub(super) fn hold_for_mappings(&mut self, fd: RawFd) {
-        let Files { table, mappings, .. } = &mut self.outside.files;
+        let Files { table, mappings, .. } = &mut self.files;
         let description = table.description(fd);
         for mapping in mappings.values_mut().filter(|it| it.description == description && it.holder.is_none())
         {
@@ -723,7 +721,7 @@ impl Session<'_> {
         file: BorrowedFd,
         mut attempt: impl FnMut(&mut Self, BorrowedFd) -> Option<T>,
     ) -> Option<T> {
-        let own = self.outside.files.table.select(|it| {
+        let own = self.files.table.select(|it| {
             it.state == State::Attached
                 && it.found.flags & O_PATH == 0
                 && mapping.is_of(it.found.shown)
@@ -732,7 +730,7 @@ impl Session<'_> {
         own.iter().find_map(|&fd| attempt(self, borrow(fd))).or_else(|| {
             let result = attempt(self, reopen(file.as_raw_fd(), OFlags::RDONLY).ok()?.as_fd());
             for &fd in &own {
-                if !self.outside.files.table[fd].locks.is_lapsed {
+                if !self.files.table[fd].locks.is_lapsed {
                     self.renew_locks(fd);
                 }
             }
@@ -846,11 +844,11 @@ impl Session<'_> {
     }
 
     pub(super) fn note_versions_of_mappings(&mut self) {
-        if self.outside.files.mappings.is_empty() {
+        if self.files.mappings.is_empty() {
             return;
         }
         let now = self.new_tick();
-        let mut mappings = std::mem::take(&mut self.outside.files.mappings);
+        let mut mappings = std::mem::take(&mut self.files.mappings);
         for mapping in mappings.values_mut().filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
             mapping.pages.iter_mut().for_each(Pages::forget);
             mapping.since = now;
@@ -883,17 +881,16 @@ impl Session<'_> {
                 && !mapping.is_recorded
                 && !mapping.is_orphaned;
             if mapping.is_orphaned || is_unknown && mapping.file.at.find(Duration::ZERO).is_none() {
-                super::deleted::note_mapped(self.outside.files.claims.rank, &mapping.file);
+                super::deleted::note_mapped(self.files.claims.rank, &mapping.file);
             }
         }
-        self.outside.files.mappings = mappings;
+        self.files.mappings = mappings;
     }
 
     /// This process has just been restored.
     pub(super) fn detach_mappings(&mut self) {
         stand_ins::list();
-        self.outside
-            .files
+        self.files
             .mappings
             .values_mut()
             .for_each(|mapping| (mapping.is_replayed, mapping.is_retraced) = (!mapping.is_scratch, false));
@@ -905,7 +902,7 @@ impl Session<'_> {
     /// is the first incarnation, the program has read nothing meanwhile, and the restore has left it to us to check the file.
     pub(super) fn carry_mappings_over(&mut self, last: &Log, fates: &Fates) {
         let (mut mappings, is_first) =
-            (std::mem::take(&mut self.outside.files.mappings), self.is_first_of_resumed_leg());
+            (std::mem::take(&mut self.files.mappings), self.is_first_of_resumed_leg());
         for mapping in mappings.values_mut() {
             let (since, key) = (std::mem::take(&mut mapping.since), mapping.file.at.key());
             let is_changed_by_job = |log: &Log, key, since| {
@@ -948,19 +945,19 @@ impl Session<'_> {
                 self.halt_for_mapping(mapping);
             }
         }
-        self.outside.files.mappings = mappings;
+        self.files.mappings = mappings;
     }
 
     /// Call before the program goes on. Beyond the last receipt, nothing else would catch what it does with wrong bytes.
     pub fn check_mappings(&mut self, may_have_received: bool) {
         self.refresh_mappings(may_have_received);
-        if std::mem::take(&mut self.outside.files.has_learnt) || may_have_received {
-            let followed = self.outside.files.mappings.iter().filter(|(_, mapping)| mapping.pages.is_some());
+        if std::mem::take(&mut self.files.has_learnt) || may_have_received {
+            let followed = self.files.mappings.iter().filter(|(_, mapping)| mapping.pages.is_some());
             Vec::from_iter(followed.map(|(&slot, _)| slot)).into_iter().for_each(|slot| self.follow(slot));
         }
         if may_have_received
-            && !self.outside.has_writable_mapping
-            && let Some(kept) = self.outside.files.mappings.values().find(|it| it.semaphore.is_some())
+            && !self.files.has_writable_mapping
+            && let Some(kept) = self.files.mappings.values().find(|it| it.semaphore.is_some())
         {
             self.warn_of_writable(&show(&kept.file.at.path.clone()));
         }
@@ -972,27 +969,27 @@ impl Session<'_> {
 
     /// Another rank may change a file in answer to a message that this incarnation has yet to send again.
     pub(crate) fn check_retraced_mappings(&mut self) {
-        let retraced = self.outside.files.mappings.extract_if(.., |_, mapping| mapping.is_retraced);
+        let retraced = self.files.mappings.extract_if(.., |_, mapping| mapping.is_retraced);
         for (slot, mut mapping) in Vec::from_iter(retraced) {
             let file = if mapping.is_lost { None } else { mapping.file_now() };
             if !mapping.file.at.is_on_another_host() && !self.is_unchanged(&mapping, file.as_ref()) {
                 self.halt_for_mapping(&mapping);
             }
             mapping.is_retraced = mapping.is_lost || self.recorder.is_in_replay();
-            self.outside.files.mappings.insert(slot, mapping);
+            self.files.mappings.insert(slot, mapping);
         }
     }
 
     /// Replay has ended.
     pub(super) fn attach_mappings(&mut self) {
-        let mut mappings = std::mem::take(&mut self.outside.files.mappings);
+        let mut mappings = std::mem::take(&mut self.files.mappings);
         for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed && mapping.pages.is_none())
         {
             self.map_real_file(mapping);
             (mapping.is_replayed, mapping.is_retraced) =
                 (false, mapping.is_lost || self.recorder.is_in_replay());
         }
-        self.outside.files.mappings = mappings;
+        self.files.mappings = mappings;
     }
 
     fn halt_for_address(&mut self, mapping: &Mapping) -> ! {

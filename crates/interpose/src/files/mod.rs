@@ -103,8 +103,9 @@ pub use scratch::Kept;
 pub use script_locks::{ProcessLocks, doubt_lock};
 pub use table::Found;
 
-use crate::threads::{self, Patience};
-use regrow_sys::{Returned, failure};
+use crate::session::{Helpers, Layer, Session};
+use crate::threads::Patience;
+use regrow_sys::{Kernel, Returned, failure};
 use rustix::io::Errno;
 use std::os::fd::RawFd;
 use table::{State, Table};
@@ -112,6 +113,7 @@ use table::{State, Table};
 /// The most bytes in one receipt.
 pub const MOST_RECORDED: usize = 128 << 10;
 
+#[derive(Default)]
 pub struct Files {
     table: Table,
     run: write::Run,
@@ -144,40 +146,35 @@ pub struct Files {
     turns: turns::Turns,
     sockets: Vec<sockets::Replayed>,
     untold_segments: segments::Untold,
+    pub(crate) undo_recorder: Option<regrow_undo::UndoRecorder>,
+    pub(crate) kernel: crate::lease::Way,
+    /// For the next call that is made under the lease.
+    pub(crate) threshold: Option<mapped_words::MappedWords>,
+    /// The files that the rank writes in place of `tee`.
+    pub logs: Vec<RawFd>,
+    /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on
+    /// the machine's own disk.
+    pub has_had_helpers: bool,
+    /// A process that descends from the rank was alive when it last looked.
+    pub has_descendants: bool,
+    /// Whether the rank may have a file mapped that it can write to. A capture shows when it has none.
+    pub has_writable_mapping: bool,
+    /// Whether it has used a message queue, or System V shared memory or semaphores.
+    pub has_used_ipc: bool,
+    /// What the user has been told already.
+    pub warned: Vec<&'static str>,
     pub(crate) early_mappings: early_mappings::EarlyMappings,
 }
 
 impl Files {
+    /// `place` is this rank, and the number of ranks.
     pub fn new(place: (u32, u32)) -> Files {
-        Files {
-            table: Table::default(),
-            run: write::Run::default(),
-            hidden: hidden::Hidden::new(),
-            appenders: append::Appenders::default(),
-            windows: read_ahead::Windows::default(),
-            rewritten_blocks: rewritten_blocks::RewrittenBlocks::default(),
-            kept_reads: kept_reads::KeptReads::default(),
-            is_detached: false,
-            unannounced: Vec::new(),
-            mappings: mapping::Mappings::new(),
-            mapped_on_nfs: mapped_on_nfs::MappedOnNfs::default(),
-            semaphores: semaphores::Semaphores::default(),
-            has_learnt: false,
-            put_off: sync::PutOff::default(),
-            claims: claims::Log::new(place),
-            last_live: 0,
-            script_files: Vec::new(),
-            remade: late::Remade::default(),
-            leg: leg::Leg::default(),
-            own_disk: own_disk::OwnDisk::default(),
-            carried: carried::Carried::default(),
-            stdin_offset: 0,
-            inputs: inputs::Inputs::default(),
-            turns: turns::Turns::default(),
-            sockets: Vec::new(),
-            untold_segments: segments::Untold::new(),
-            early_mappings: early_mappings::EarlyMappings::default(),
-        }
+        Files { claims: claims::Log::new(place), ..Files::default() }
+    }
+
+    /// For a simulator.
+    pub fn set_kernel(&mut self, kernel: Box<dyn Kernel>) {
+        self.kernel.0 = kernel;
     }
 
     #[inline]
@@ -186,6 +183,12 @@ impl Files {
             | self.run.since.is_some()
             | !self.unannounced.is_empty()
             | self.early_mappings.is_replaying
+    }
+
+    /// Whether a file may be changed for the rank between sessions, and so without a lease.
+    #[inline]
+    pub fn may_change_unasked(&self, helpers: &(impl Helpers + ?Sized)) -> bool {
+        self.has_writable_mapping || helpers.may_be_running()
     }
 
     pub fn comes_from_archive(&self) -> bool {
@@ -264,7 +267,7 @@ pub fn in_pieces(
 
 /// Fails a call that could change files unseen, as a kernel without it would, and tells the user.
 pub fn refuse(call: &'static str, errno: Errno) -> Option<Returned> {
-    threads::enter(Patience::Brief, |session| {
+    Session::enter(Patience::Brief, |session| {
         session.warn_once(call, || {
             format!(
                 "is refused {call}, which cannot be recorded: {errno}. Most programs then find another way"

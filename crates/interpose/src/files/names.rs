@@ -8,8 +8,8 @@ use super::late::effects;
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::descriptor_named;
 use super::table::{Inode, State, examine, inode_of};
-use crate::Session;
 use crate::outage::is_outage;
+use crate::session::Session;
 use libc::*;
 use regrow_sys::paths::{join, moved, show, start_of_last};
 use regrow_sys::{Place, Returned, Syscall, at};
@@ -112,7 +112,7 @@ fn file_called(directory: BorrowedFd, last: &[u8]) -> Result<Option<(FileId, Ino
 impl Session<'_> {
     pub(super) fn look_up(&mut self, directory: i32, path: &[u8]) -> Name {
         let name = self.persist(&format!("look up {}", show(path)), |_| Name::of(directory, path));
-        Name { file: name.file.map(|(id, inode)| (id, self.outside.files.table.shown(inode))), ..name }
+        Name { file: name.file.map(|(id, inode)| (id, self.files.table.shown(inode))), ..name }
     }
 
     fn announce_names<const N: usize>(
@@ -145,7 +145,7 @@ impl Session<'_> {
         let intent = self.announce_names(call, [place], asked);
         let name = &intent.before.1[0];
         if name.file.is_none() {
-            self.outside.files.carried.forget(&name.path());
+            self.files.carried.forget(&name.path());
         }
         let scratch =
             source.and_then(|source| descriptor_named(call, source)).filter(|&fd| self.is_scratch(Some(fd)));
@@ -155,7 +155,7 @@ impl Session<'_> {
         };
         // The file may have been written under no name, or under one that is about to be removed.
         if let (0, Some(_), Some(host)) = (result, source, name.directory.host) {
-            self.outside.files.own_disk.remember(name.path(), host);
+            self.files.own_disk.remember(name.path(), host);
         }
         result
     }
@@ -169,7 +169,7 @@ impl Session<'_> {
         {
             return result;
         }
-        let semaphore = self.outside.files.open_semaphore(name);
+        let semaphore = self.files.open_semaphore(name);
         let mut claims = vec![name.claim(Action::RemoveName)];
         claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
         let result = self.change_names(call, asked, &intent, Effect::Remove, claims);
@@ -177,10 +177,10 @@ impl Session<'_> {
             self.become_scratch(name.shown(), kept);
             self.follow_socket(&name.path(), b"");
             self.adopt_semaphore(name, semaphore);
-            self.outside.files.own_disk.forget(&name.path());
-            self.outside.files.carried.forget(&name.path());
-            self.outside.files.put_off.forget(&name.path());
-            self.outside.files.table.numbers.forget(&name.path());
+            self.files.own_disk.forget(&name.path());
+            self.files.carried.forget(&name.path());
+            self.files.put_off.forget(&name.path());
+            self.files.table.numbers.forget(&name.path());
         }
         result
     }
@@ -195,16 +195,16 @@ impl Session<'_> {
         claims.extend(swaps.then(|| from.claim(Action::MakeName)));
         claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
         let effect = if swaps { Effect::Exchange(to.id()) } else { Effect::Remove };
-        let withheld = self.outside.files.carried.withhold(&[&old, &new]);
+        let withheld = self.files.carried.withhold(&[&old, &new]);
         let result = self.change_names(call, asked, &intent, effect, claims);
-        self.outside.files.take_back_copies(withheld);
+        self.files.take_back_copies(withheld);
         if result != 0 || is_void {
             return result;
         }
         self.become_scratch(to.shown(), kept);
         self.note_renamed(&new);
         self.follow_socket(&old, &new);
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         files.carried.rename(&old, &new, swaps);
         files.table.numbers.rename(&old, &new, swaps);
         if !swaps {
@@ -283,8 +283,8 @@ impl Session<'_> {
     /// The name is as it was. Whether the change may have been made all the same, and undone by a process that claims
     /// nothing, such as a server that takes requests from the directory.
     fn may_be_undone(&mut self, name: &Name, directory: BorrowedFd, since: Tick) -> bool {
-        self.outside.files.claims.was_begun
-            && !self.outside.files.claims.was_never_called()
+        self.files.claims.was_begun
+            && !self.files.claims.was_never_called()
             && self.persist("look at a directory", |_| modified(directory)) != name.modified
             && !self.in_job_directory(|log| {
                 log.has_changed_names(name.claim(Action::Write), since, name.looked_at)

@@ -2,8 +2,8 @@
 
 use super::location::open_path;
 use super::table::{File, Found, Kind, State};
-use crate::Session;
 use crate::outage::is_outage;
+use crate::session::Session;
 use libc::*;
 use regrow_nfs::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, is_regular, refresh_at};
 use regrow_shm::clock;
@@ -183,7 +183,7 @@ pub(super) fn open_despite_creation(call: Syscall) -> Returned {
 impl Session<'_> {
     /// Whether `ESTALE` may be the answer for a file or a directory that the rank has open, or works in.
     pub(crate) fn has_any_deleted_on_server(&self) -> bool {
-        self.outside.files.table.select(|it| it.found.at.host.is_none()).into_iter().any(is_deleted_on_server)
+        self.files.table.select(|it| it.found.at.host.is_none()).into_iter().any(is_deleted_on_server)
     }
 
     /// Live, before one of the rank's own calls.
@@ -192,7 +192,7 @@ impl Session<'_> {
             let name = call.place().map_or(&b"an open file"[..], |place| call.path(place.argument));
             self.wait_out(&format!("look at {}", show(name)), |_| refresh_for(call));
         }
-        let (fd, table) = (call.int(0), &self.outside.files.table);
+        let (fd, table) = (call.int(0), &self.files.table);
         let is_look = matches!(call.number, SYS_fstat | SYS_lseek)
             || matches!(call.number, SYS_newfstatat | SYS_statx) && call.path(1).is_empty();
         if is_look
@@ -220,7 +220,7 @@ impl Session<'_> {
     }
 
     pub(super) fn is_uncached(&self, fd: RawFd) -> bool {
-        let File { found, state, .. } = &self.outside.files.table[fd];
+        let File { found, state, .. } = &self.files.table[fd];
         *state != State::Scratch
             && (found.kind == Kind::Regular || found.flags & O_DIRECT != 0)
             && found.at.host.is_none()
@@ -236,7 +236,7 @@ impl Session<'_> {
                 self.halt_unstored(fd, errno)
             }
         });
-        if self.outside.files.table[fd].found.flags & O_APPEND == 0 { Ok(()) } else { drop_pages(borrow(fd)) }
+        if self.files.table[fd].found.flags & O_APPEND == 0 { Ok(()) } else { drop_pages(borrow(fd)) }
     }
 
     /// Live: reads such a file.
@@ -249,9 +249,7 @@ impl Session<'_> {
         self.prepare_transfer(fd)?;
         // The kernel may zero bytes beyond the count, and replay would not.
         let mut own = vec![0; buffer.len()];
-        let len = match self.outside.files.table[fd].found.flags & O_APPEND != 0
-            && !self.outside.children.may_be_running()
-        {
+        let len = match self.files.table[fd].found.flags & O_APPEND != 0 && !self.helpers.may_be_running() {
             true => regrow_nfs::with_flags(borrow(fd), OFlags::DIRECT, || read(&mut own))?,
             false => read(&mut own),
         }?;
@@ -268,8 +266,7 @@ impl Session<'_> {
     ) -> Result<Returned> {
         self.prepare_transfer(fd)?;
         let file = borrow(fd);
-        match self.outside.files.table[fd].found.flags & O_APPEND == 0 && (is_append || is_stored_into(file))
-        {
+        match self.files.table[fd].found.flags & O_APPEND == 0 && (is_append || is_stored_into(file)) {
             true => {
                 let result =
                     regrow_nfs::with_flags(file, OFlags::empty(), || drop_pages(file).map(|()| write(self)))?;

@@ -9,9 +9,8 @@ use super::names::{Effect, Name};
 use super::nfs::{only_outage, open_despite_creation, with_flags_for_nfs};
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
-use crate::Session;
 use crate::files::pipes;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_sys::paths::{MOST_LINKS, file_name, join, parent, show};
 use regrow_sys::process::{real_pid, sleep, thread_id};
@@ -174,13 +173,13 @@ impl Session<'_> {
         }
         let shown = found.shown;
         let scratch =
-            self.outside.files.table.select(|file| file.state == State::Scratch && file.found.shown == shown);
+            self.files.table.select(|file| file.state == State::Scratch && file.found.shown == shown);
         let is_new_scratch = flags & O_TMPFILE == O_TMPFILE;
         if opens_for_change(flags) && !is_new_scratch && scratch.is_empty() {
             // That is how `mkstemp` and Python's `tempfile` make theirs.
             self.note_written(&found, flags & O_EXCL != 0 && call.int(place.argument + 2) == 0o600);
         }
-        self.outside.files.carried.note_open(&found);
+        self.files.carried.note_open(&found);
         self.list(fd, found, inode);
         self.note_read_under_locks(fd);
         if is_new_scratch {
@@ -190,11 +189,11 @@ impl Session<'_> {
                 let flags = OFlags::from_bits_retain((flags & !(O_CREAT | O_NOFOLLOW | O_DIRECT)) as u32);
                 replace_descriptor(reopen(other, flags).unwrap_or_else(|_| self.stray()).as_raw_fd(), fd);
             }
-            let table = &mut self.outside.files.table;
+            let table = &mut self.files.table;
             (table[fd].state, table[fd].found.is_linkable) = (State::Scratch, table[other].found.is_linkable);
         } else if flags & (O_CREAT | O_TRUNC) != 0 {
             self.put_off_sync(fd);
-            self.stamp_copies(vec![self.outside.files.table[fd].found.at.clone()]);
+            self.stamp_copies(vec![self.files.table[fd].found.at.clone()]);
         }
         result
     }
@@ -212,7 +211,7 @@ impl Session<'_> {
         }
         if let Some(found) = found {
             self.list(result as RawFd, found, inode);
-            self.outside.files.table[result as RawFd].state = State::Scratch;
+            self.files.table[result as RawFd].state = State::Scratch;
         }
         result
     }
@@ -234,7 +233,7 @@ impl Session<'_> {
         let Intent { before: (since, target), in_doubt } = self.announce(asked, look, Target::claims);
         let (claims, is_new) = (target.claims(), matches!(target, Target::New(..)));
         if let Target::New(name @ Name { file: None, .. }, _) = &target {
-            self.outside.files.carried.forget(&name.path());
+            self.files.carried.forget(&name.path());
         }
         let made_with = if is_new { flags | O_EXCL } else { flags };
         let is_directory = || {
@@ -280,8 +279,8 @@ impl Session<'_> {
         };
         if let (Target::New(name, _), Some(found)) = (&target, &opened.1) {
             self.note_changed(&name.path());
-            self.outside.files.note_created(found.shown);
-            self.outside.files.claims.ticks.note_created(found.at.key(), since);
+            self.files.note_created(found.shown);
+            self.files.claims.ticks.note_created(found.at.key(), since);
         }
         if let (Target::New(..) | Target::Emptied(_), Some(found)) = (&target, &opened.1) {
             self.carry_from_start(found, is_new);
@@ -353,7 +352,7 @@ impl Session<'_> {
         if found.flags & O_DIRECT != 0 && inode.is_some() && fd != AT_FDCWD {
             self.set_flags(borrow(fd), found.flags);
         }
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         files.is_detached |= inode.is_none();
         files.table.devices.learn(found.device.take());
         files.table.numbers.learn(found.sighting.take());
@@ -367,7 +366,7 @@ impl Session<'_> {
     pub(crate) fn identify_for_script(&mut self, link: &str, flags: i32, offset: u64) -> Option<Found> {
         let open = |flags| rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok();
         let (mut found, inode) = self.describe(open(OFlags::PATH)?.as_fd())?;
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         if files.own_disk.spans_hosts
             && found.at.host.is_some()
             && found.kind != Kind::Directory
@@ -418,7 +417,7 @@ impl Session<'_> {
             (Kind::Generated, _) => Location { path, ..Location::default() },
             _ => self.persist(&doing, |_| Location::on(system, file)),
         };
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let may_be_copied = files.own_disk.spans_hosts
             && at.host.is_some()
             && matches!(kind, Kind::Regular | Kind::Input)
@@ -524,7 +523,7 @@ impl Session<'_> {
         });
         for (index, (fd, found)) in inherited.into_iter().enumerate() {
             match found {
-                Err(original) => self.outside.files.table.duplicate(original, fd),
+                Err(original) => self.files.table.duplicate(original, fd),
                 Ok(found) => self.list(fd, found, inodes.get(index).copied()),
             }
         }

@@ -8,7 +8,7 @@
 use super::claims::{Kept, Log};
 use super::mapped_words::{BusyWords, MappedWords};
 use super::write::Progress;
-use crate::Session;
+use crate::session::Session;
 use regrow_sys::limits::lift_limits;
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
@@ -66,15 +66,15 @@ impl Overwrites {
 impl Session<'_> {
     /// Live. This incarnation, if it can note the writes to `fd`.
     pub(super) fn keeper_for(&mut self, fd: RawFd) -> Option<u32> {
-        let files = &self.outside.files;
+        let files = &self.files;
         (files.table[fd].found.at.host.is_some() && !files.claims.is_remote && self.is_job_directory_shared())
-            .then_some(self.outside.files.claims.incarnation)
+            .then_some(self.files.claims.incarnation)
     }
 
     /// In doubt. Says whether a predecessor has noted any write of this run.
     pub(super) fn read_overwrites(&mut self) -> bool {
         let all = self.in_job_directory(|log| log.overwrites());
-        let run = &mut self.outside.files.run;
+        let run = &mut self.files.run;
         run.overwrites.noted =
             all.into_iter().filter(|it| run.has(it[0])).fold(run.overwrites.noted, Ord::max);
         run.overwrites.noted != Progress::default()
@@ -82,27 +82,27 @@ impl Session<'_> {
 
     /// In doubt. The position of the last write that a predecessor will ever note.
     pub(super) fn last_overwrite(&mut self) -> u64 {
-        if !std::mem::replace(&mut self.outside.files.run.overwrites.has_looked, true) {
+        if !std::mem::replace(&mut self.files.run.overwrites.has_looked, true) {
             self.recorder.await_lease();
             self.read_overwrites();
         }
-        self.outside.files.run.overwrites.noted[0]
+        self.files.run.overwrites.noted[0]
     }
 
     /// Beyond the receipts, before a `write` to `fd`. A predecessor that has not noted it cannot have got beyond it.
     pub(super) fn vouch_in_job_directory(&mut self, fd: RawFd, write: Progress) {
-        if self.outside.files.run.is_in_doubt {
+        if self.files.run.is_in_doubt {
             if write[0] <= self.last_overwrite() {
                 return;
-            } else if let Some(keeper) = self.outside.files.run.overwrites.keeper
+            } else if let Some(keeper) = self.files.run.overwrites.keeper
                 && !self.in_job_directory(|log| log.knows(keeper))
             {
-                self.halt_without_logs(&format!("writing {}", self.outside.files.table[fd].name()));
+                self.halt_without_logs(&format!("writing {}", self.files.table[fd].name()));
             }
             self.attach();
         }
         self.recorder.await_lease();
-        let super::Files { run, claims: log, .. } = &mut self.outside.files;
+        let super::Files { run, claims: log, .. } = &mut self.files;
         let map = || {
             let (_lifted, name) = (lift_limits(), log.name_of_overwrites(log.incarnation));
             MappedWords::of(log.open_despite_umask(name.as_bytes(), OFlags::RDWR).ok()?.as_fd(), 0)

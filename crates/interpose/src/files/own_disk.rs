@@ -4,7 +4,7 @@ use super::Files;
 use super::inventory::{self, SHARE, with_lists};
 use super::location::open_path;
 use super::table::{Found, Kind, State, Version, version};
-use crate::Session;
+use crate::session::Session;
 use regrow_shm::Board;
 use regrow_sys::paths::show;
 use regrow_sys::procfs::path_of;
@@ -47,10 +47,10 @@ fn board() -> Board<BorrowedFd<'static>> {
     Role::Rank.board()
 }
 
-impl crate::Outside {
+impl Files {
     /// Whether the latest temporary file that the rank has made on an own disk still has its name.
     pub fn has_named_temporary(&self) -> bool {
-        rustix::fs::lstat(&self.files.own_disk.temporary[..]).is_ok()
+        rustix::fs::lstat(&self.own_disk.temporary[..]).is_ok()
     }
 }
 
@@ -181,7 +181,7 @@ impl Session<'_> {
 
     /// Live, before a change through `fd`.
     pub(crate) fn list_before_change(&mut self, fd: RawFd) {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         if !table.contains(fd) || table[fd].found.at.host.is_some() {
             self.drop_outdated_copies(|| vec![path_of(fd)]);
             let cut = self.recorder.cut();
@@ -193,7 +193,7 @@ impl Session<'_> {
 
     /// Live. Whether this machine's job directory may be only a copy.
     pub(super) fn may_have_copy(&self) -> bool {
-        self.may_lack_logs() && self.outside.files.claims.lacks_a_rank() != Ok(false)
+        self.may_lack_logs() && self.files.claims.lacks_a_rank() != Ok(false)
     }
 
     /// Live. One of the group's files that a move would leave behind.
@@ -215,39 +215,39 @@ impl Session<'_> {
 
     /// Live, before a capture. It makes no receipt, and what fails is tried again at the next.
     pub(super) fn take_stock(&mut self) {
-        self.outside.files.own_disk.was_captured = true;
-        if self.outside.files.own_disk.may_move
+        self.files.own_disk.was_captured = true;
+        if self.files.own_disk.may_move
             && let Ok(root) = self.find_root()
         {
-            self.outside.files.own_disk.forget_written();
+            self.files.own_disk.forget_written();
             self.note_root(root);
         }
     }
 
     pub(super) fn note_root(&mut self, root: Option<Root>) {
         root.iter().for_each(|(path, _)| self.warn_of_own_disk(path));
-        self.outside.files.own_disk.root = root;
+        self.files.own_disk.root = root;
     }
 
     /// A file that `is_temporary` gets its warning only if a capture finds it still there.
     pub(super) fn note_written(&mut self, found: &Found, is_temporary: bool) {
         self.note_if_in_system(&found.at.path);
         if let Some(host) = found.at.host {
-            self.outside.files.own_disk.remember(found.at.path.clone(), host);
+            self.files.own_disk.remember(found.at.path.clone(), host);
             if is_temporary {
-                self.outside.files.own_disk.temporary.clone_from(&found.at.path);
+                self.files.own_disk.temporary.clone_from(&found.at.path);
             } else {
                 self.warn_of_own_disk(&found.at.path);
             }
         } else {
-            self.outside.files.own_disk.remember_elsewhere(&found.at.path, found.at.id);
+            self.files.own_disk.remember_elsewhere(&found.at.path, found.at.id);
         }
     }
 
     fn warn_of_own_disk(&mut self, path: &[u8]) {
         // A semaphore that keeps its name has a warning of its own.
         let is_result = inventory::counts(path) && !path.starts_with(super::semaphores::PREFIX);
-        if self.outside.files.own_disk.spans_hosts && is_result {
+        if self.files.own_disk.spans_hosts && is_result {
             self.warn_once("own disk", || {
                 format!(
                     "writes {} on its machine's own disk. If that machine is lost, the file may be too. {SHARE}",
@@ -259,7 +259,7 @@ impl Session<'_> {
 
     /// Replay has ended, perhaps on another computer.
     pub(super) fn arrive(&mut self) {
-        let own_disk = &self.outside.files.own_disk;
+        let own_disk = &self.files.own_disk;
         let mut left = Vec::from_iter(own_disk.written.clone().into_iter().chain(own_disk.root.clone()));
         left.retain(|&(_, host)| host != this_host());
         if board().ranks_here() != 0 {
@@ -277,7 +277,7 @@ impl Session<'_> {
                 && rustix::fs::lstat(&path[..]).is_err()
                 && inventory::viewer(&board()).may_be_own(path)
         };
-        let others = &self.outside.files.own_disk.written_elsewhere;
+        let others = &self.files.own_disk.written_elsewhere;
         let missing = (!others.is_empty() && self.may_have_copy()).then(|| others.iter().find(is_missing));
         if let Some(path) = left.first().map(|(path, _)| path).or(missing.flatten()) {
             self.recorder
@@ -288,7 +288,7 @@ impl Session<'_> {
     /// Live. Opens with `O_PATH` the file in which a log goes on, if `found` was one on another computer.
     pub(super) fn continue_log(&mut self, found: &Found) -> Option<OwnedFd> {
         let path = &found.at.path[..];
-        if !self.outside.files.own_disk.may_move || found.flags & libc::O_ACCMODE != libc::O_WRONLY {
+        if !self.files.own_disk.may_move || found.flags & libc::O_ACCMODE != libc::O_WRONLY {
             return None;
         } else if !inventory::viewer(&board()).is_private(path) {
             // It was on the disk of the job directory, which is still there.

@@ -7,7 +7,7 @@ use super::table::is_listed;
 use super::turns::{self, Ask};
 use super::{open, refuse};
 use crate::files::pipes;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::paths::{components, is_within, show};
@@ -195,7 +195,7 @@ fn require_same_in_replay(path: &[u8]) {
     if components(path).any(|part| part == b"__pycache__") || !rustix::fs::stat(path).is_ok_and(is_newer) {
         return;
     }
-    threads::enter(Patience::Brief, |session| {
+    Session::enter(Patience::Brief, |session| {
         if session.recorder.is_in_replay() {
             session.recorder.halt(format!(
                 "{} has changed since its checkpoint, so replay may read other bytes there. Keep a job's files \
@@ -212,7 +212,7 @@ const SYSTEM_CHANGED: &[u8] = b"system-changed";
 /// Whether this incarnation has told its daemon of that.
 static HAS_FORBIDDEN_MOVES: AtomicBool = AtomicBool::new(false);
 
-impl crate::Session<'_> {
+impl Session<'_> {
     /// Replay reads the system again, which is right only if the job leaves that as it is.
     pub(super) fn note_if_in_system(&mut self, changed: &[u8]) {
         if is_in_system(changed) && !changed.starts_with(b"/proc/") {
@@ -248,7 +248,7 @@ impl crate::Session<'_> {
 
 fn warn_of_device(path: &[u8]) {
     if rustix::fs::stat(path).is_ok() {
-        threads::enter(Patience::Brief, |session| {
+        Session::enter(Patience::Brief, |session| {
             session.warn_once("device", || {
                 format!(
                     "opens the device {}. No checkpoint can bring back what it holds, so the job will halt if \

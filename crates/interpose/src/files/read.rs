@@ -5,8 +5,7 @@ use super::kept_reads::Piece;
 use super::location::{THOROUGH, reopen};
 use super::read_ahead::AHEAD;
 use super::table::{Kind, State};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Question, Session};
 use libc::{ESTALE, O_DIRECT, SYS_read};
 use regrow_protocol::rank::Recalled;
 use regrow_sys::limits::lift_limits;
@@ -74,19 +73,19 @@ impl Session<'_> {
         if at.is_none() {
             self.follow_offset(fd);
         }
-        let files = &self.outside.files;
+        let files = &self.files;
         let (start, inode) = (at.unwrap_or(files.table[fd].found.offset), files.table[fd].found.shown);
         let is_foreseen = files.run.since.is_some()
             && files.windows.foresees(files.table.description(fd), &(start..start + buffer.len() as u64));
         if self.is_private_scratch(fd) {
             return (self.read_despite_outage(fd, buffer, at), false);
         }
-        self.outside.files.has_learnt = true;
+        self.files.has_learnt = true;
         let asked = [fd as u64, start, buffer.len() as u64].map(u64::to_le_bytes);
         let question = Question::new(SYS_read, asked.as_flattened());
         let recalled = self.recorder.recall();
         // In doubt the file cannot tell, since a predecessor may have gone on to write there.
-        let is_unseen = self.outside.files.run.is_in_doubt || matches!(recalled, Recalled::Missed);
+        let is_unseen = self.files.run.is_in_doubt || matches!(recalled, Recalled::Missed);
         let answer = match recalled {
             Recalled::Found(outcome) => {
                 let answer = question.decode(&outcome, buffer).unwrap_or_else(|| self.stray());
@@ -107,7 +106,7 @@ impl Session<'_> {
                 Some(answer)
             }
         };
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (result, is_cut) = if let Some(Answer { result, is_cut, ahead, is_at_end, source }) = answer {
             let read = &buffer[..result.max(0) as usize];
             let is_falling =
@@ -138,7 +137,7 @@ impl Session<'_> {
     }
 
     fn is_as_foreseen(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, at: Option<u64>) -> bool {
-        let (result, files) = (self.read_despite_outage(fd, buffer, at), &mut self.outside.files);
+        let (result, files) = (self.read_despite_outage(fd, buffer, at), &mut self.files);
         let foreseen = files.windows.of(files.table[fd].found.shown).at(start, buffer.len());
         let is_same = result == foreseen.len() as Returned && buffer.starts_with(foreseen);
         if !is_same && at.is_none() {
@@ -150,10 +149,10 @@ impl Session<'_> {
     fn read_live(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, at: Option<u64>) -> Answer {
         self.require(fd);
         self.require_no_intruder_in(fd);
-        if self.outside.files.table[fd].found.at.host.is_some() {
+        if self.files.table[fd].found.at.host.is_some() {
             self.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
         }
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let is_own_status = at.is_none() && start == 0 && file.found.at.path == b"/proc/self/stat";
         let is_ordinary =
             file.state != State::Scratch && matches!(file.found.kind, Kind::Regular | Kind::Input);
@@ -162,7 +161,9 @@ impl Session<'_> {
             && (file.found.kind == Kind::Input || self.may_keep_reads());
         let most = buffer.len().min(if has_store { MOST_READ } else { MOST_RECORDED });
         let mut result = self.read_despite_outage(fd, &mut buffer[..most], at);
-        if is_own_status && let Some(len) = crate::identity::disguise_status(buffer, result.max(0) as usize) {
+        if is_own_status
+            && let Some(len) = (crate::upcalls::get().disguise_status)(buffer, result.max(0) as usize)
+        {
             result = len as Returned;
         }
         let len = result.max(0) as usize;
@@ -193,7 +194,7 @@ impl Session<'_> {
         is_short: bool,
         has_store: bool,
     ) -> Option<(Source, usize, bool)> {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (inode, is_input) = (files.table[fd].found.shown, files.table[fd].found.kind == Kind::Input);
         let (window, end, is_in_run) =
             (files.windows.of(inode), start + read.len() as u64, files.run.since.is_some());
@@ -213,7 +214,7 @@ impl Session<'_> {
             let before = Some(all.len()).filter(|&len| len as u64 == start - first)?;
             all.extend_from_slice(read);
             let piece = self.keep_read(&all)?;
-            self.outside.files.windows.of(inode).set(first, all);
+            self.files.windows.of(inode).set(first, all);
             return Some((Source::Kept(piece, before), 0, is_short));
         }
         let wanted = match window.next_end(&(start..end)) {
@@ -238,19 +239,19 @@ impl Session<'_> {
             _ => return None,
         };
         let ahead = all.len() - read.len();
-        self.outside.files.windows.of(inode).set(start, if ahead > 0 { more } else { Vec::new() });
+        self.files.windows.of(inode).set(start, if ahead > 0 { more } else { Vec::new() });
         Some((source, ahead, is_at_end))
     }
 
     fn replay_read(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, answer: &Answer) {
-        let (len, inode) = (answer.result.max(0) as usize, self.outside.files.table[fd].found.shown);
+        let (len, inode) = (answer.result.max(0) as usize, self.files.table[fd].found.shown);
         let before = if let Source::Kept(_, before) = answer.source { before } else { 0 };
         let (first, _lifted) = (start - before as u64, lift_limits());
         let bytes = match answer.source {
             Source::Receipt => return,
-            Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
+            Source::Window => self.files.windows.of(inode).at(start, len).to_vec(),
             Source::Block(digest) => {
-                match self.outside.files.rewritten_blocks.fill(inode, start, &mut buffer[..len]) {
+                match self.files.rewritten_blocks.fill(inode, start, &mut buffer[..len]) {
                     true if xxh3_64(&buffer[..len]) == digest => return,
                     _ => self.halt_for_other_bytes(fd),
                 }
@@ -262,14 +263,14 @@ impl Session<'_> {
                     self.recorder.halt(format!(
                     "{} is not what it was when the rank read it. It was protected against writing, so its \
                      contents were not recorded",
-                    show(&self.outside.files.table[fd].found.at.path)
+                    show(&self.files.table[fd].found.at.path)
                 ))
                 }),
             Source::Kept(piece, _) => self
                 .find_kept_read(piece)
                 .or_else(|| self.read_again(fd, first, before + len + answer.ahead, |it| piece.is(it)))
                 .unwrap_or_else(|| {
-                    let name = self.outside.files.table[fd].name();
+                    let name = self.files.table[fd].name();
                     self.recorder.halt(format!(
                         "what it read from {name} was kept in JOB/reads, and has been damaged or deleted"
                     ))
@@ -277,13 +278,13 @@ impl Session<'_> {
         };
         buffer[..len].copy_from_slice(bytes.get(before..before + len).unwrap_or_else(|| self.stray()));
         if !matches!(answer.source, Source::Window) {
-            self.outside.files.windows.of(inode).set(first, bytes);
+            self.files.windows.of(inode).set(first, bytes);
         }
     }
 
     /// The program would take a file server's error for an answer, and a scratch file's would not come again in replay.
     fn read_despite_outage(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
-        let found = &self.outside.files.table[fd].found;
+        let found = &self.files.table[fd].found;
         if found.flags & O_DIRECT != 0 && found.at.host.is_none() {
             // The kernel is not given that flag, by which the program may mean to see other machines' writes.
             let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
@@ -300,7 +301,7 @@ impl Session<'_> {
         if self.outage_in(fd, result).is_none() {
             return result;
         }
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let (doing, is_scratch, is_written) =
             (format!("read {}", file.name()), file.state == State::Scratch, file.written.is_some());
         self.wait_out(&doing, |session| {
@@ -327,7 +328,7 @@ impl Session<'_> {
         is_right: impl Fn(&[u8]) -> bool,
     ) -> Option<Vec<u8>> {
         let mut buffer = vec![0; len];
-        let at = self.outside.files.table[fd].found.at.clone();
+        let at = self.files.table[fd].found.at.clone();
         let mut is_in =
             |file: OwnedFd| rustix::io::pread(file, &mut buffer[..], start) == Ok(len) && is_right(&buffer);
         // The digest is the proof, so any file will do that has these bytes.
@@ -336,7 +337,7 @@ impl Session<'_> {
         {
             self.await_server(&at.path);
             let moved = at.find(THOROUGH).and_then(|file| reopen(file.as_raw_fd(), OFlags::RDONLY).ok());
-            self.outside.files.table[fd].found.at.path =
+            self.files.table[fd].found.at.path =
                 moved.and_then(|file| Some(path_of(file.as_raw_fd())).filter(|_| is_in(file)))?;
         }
         Some(buffer)

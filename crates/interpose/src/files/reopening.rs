@@ -6,7 +6,7 @@
 use super::kernel_locks::set;
 use super::lock_records::Owner;
 use super::table::{File, State};
-use crate::Session;
+use crate::session::Session;
 use regrow_sys::failure;
 use regrow_sys::procfs::proc_path;
 use rustix::fs::{Mode, OFlags};
@@ -31,23 +31,22 @@ pub fn with_own<T>(fd: RawFd, flags: OFlags, action: impl FnOnce(&OwnedFd) -> Re
     Ok(result.expect("it has succeeded"))
 }
 
-impl Drop for Session<'_> {
+impl Session<'_> {
+    /// Call before the program goes on.
     #[inline]
-    fn drop(&mut self) {
+    pub fn renew_locks_if_dropped(&mut self) {
         if MAY_HAVE_DROPPED.load(Relaxed) {
             self.renew_dropped_locks();
         }
     }
-}
 
-impl Session<'_> {
     #[cold]
     fn renew_dropped_locks(&mut self) {
         MAY_HAVE_DROPPED.store(false, Relaxed);
         let is_in_kernel =
             |it: &File| it.state == State::Attached && !it.locks.is_lapsed && it.locks.borrowed_at.is_none();
-        for fd in self.outside.files.table.select(is_in_kernel) {
-            let file = &self.outside.files.table[fd];
+        for fd in self.files.table.select(is_in_kernel) {
+            let file = &self.files.table[fd];
             let mut locks = file.locks.locks.iter().filter(|lock| lock.owner == Owner::Process);
             if locks.any(|lock| set(fd, lock) == failure(libc::EAGAIN)) {
                 self.recorder.halt(format!(

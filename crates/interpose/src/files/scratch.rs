@@ -12,8 +12,7 @@ use super::location::{Location, THOROUGH, reopen};
 use super::names::{Effect, Name};
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of, version};
 use super::{Files, MOST_RECORDED};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_sys::paths::parent;
 use regrow_sys::procfs::{self, proc_path};
@@ -142,16 +141,13 @@ impl Files {
 
 impl Session<'_> {
     fn open_as(&self, inode: Option<Inode>) -> Vec<RawFd> {
-        self.outside
-            .files
-            .table
-            .select(|file| Some(file.found.shown) == inode && file.state != State::Scratch)
+        self.files.table.select(|file| Some(file.found.shown) == inode && file.state != State::Scratch)
     }
 
     /// Whether no other process has the file open. The kernel knows that for its own disks. On a file server it is
     /// known only of a file that the rank has created, and has not told anybody of.
     fn is_private(&self, descriptions: &[RawFd]) -> bool {
-        let (files, fd) = (&self.outside.files, descriptions[0]);
+        let (files, fd) = (&self.files, descriptions[0]);
         if files.table[fd].found.at.host.is_none() {
             return files.unannounced.contains(&files.table[fd].found.shown);
         }
@@ -168,11 +164,11 @@ impl Session<'_> {
         let (fd, question) = (*descriptions.first()?, Question::about(SYS_unlink, descriptions[0] as usize));
         let (size, attributes) = self.remember(question, |session| {
             for &fd in &descriptions {
-                if session.outside.files.table[fd].state == State::Detached {
+                if session.files.table[fd].state == State::Detached {
                     session.reattach(fd, THOROUGH).ok()?;
                 }
             }
-            if session.outside.files.table[fd].found.kind == Kind::Directory {
+            if session.files.table[fd].found.kind == Kind::Directory {
                 let attributes = Attributes::of(fd);
                 let is_last = attributes.target.is_none() || examine(borrow(fd), b"").ok()?.stx_nlink == 1;
                 return is_last.then_some((0, attributes));
@@ -191,14 +187,14 @@ impl Session<'_> {
             });
         }
         self.check_mappings_of(fd);
-        let found = &self.outside.files.table[fd].found;
+        let found = &self.files.table[fd].found;
         let claim = (found.kind != Kind::Directory).then(|| Claim::whole(found.at.key(), Action::Write));
         is_whole.then_some(Kept { contents, attributes, claim })
     }
 
     /// `fd` has just been opened with `O_TMPFILE`.
     pub(super) fn begin_scratch(&mut self, fd: RawFd, can_be_linked: bool) {
-        let found = &mut self.outside.files.table[fd].found;
+        let found = &mut self.files.table[fd].found;
         found.is_linkable = can_be_linked;
         let (shown, mode) = (found.shown, found.mode.into());
         let attributes = Attributes::of_new_file(mode);
@@ -211,28 +207,28 @@ impl Session<'_> {
         let (mut anew, descriptions) = (None, self.open_as(inode));
         // A checkpoint must read it, and GlusterFS cannot open what has no name. So it is made anew, as in replay.
         let is_unreadable = descriptions.iter().any(|&fd| {
-            let File { state, found, .. } = &self.outside.files.table[fd];
+            let File { state, found, .. } = &self.files.table[fd];
             *state == State::Attached
                 && found.at.host.is_none()
                 && found.flags & O_ACCMODE == O_WRONLY
                 && reopen(fd, OFlags::RDONLY).is_err()
         });
         for &fd in &descriptions {
-            let file = &mut self.outside.files.table[fd];
+            let file = &mut self.files.table[fd];
             if file.found.kind == Kind::Directory {
                 (file.found.kind, file.attributes) = (Kind::Removed, Some(kept.attributes.clone()));
-                self.outside.files.is_detached |= file.state == State::Detached;
+                self.files.is_detached |= file.state == State::Detached;
                 continue;
             }
-            if (is_unreadable || self.outside.files.table[fd].state != State::Attached)
+            if (is_unreadable || self.files.table[fd].state != State::Attached)
                 && let Err(errno) = self.substitute(fd, &mut anew, &kept.contents)
             {
                 self.halt_for_scratch(fd, errno);
             }
-            let file = &mut self.outside.files.table[fd];
+            let file = &mut self.files.table[fd];
             (file.state, file.links) = (State::Scratch, None);
             // No other machine has it, so NFS's cache cannot be stale.
-            let flags = OFlags::from_bits_retain(self.outside.files.table[fd].found.flags as u32);
+            let flags = OFlags::from_bits_retain(self.files.table[fd].found.flags as u32);
             let _ = rustix::fs::fcntl_setfl(borrow(fd), flags - OFlags::DIRECT);
         }
         descriptions.first().into_iter().for_each(|&fd| self.move_mappings_to_scratch(fd, anew.as_ref()));
@@ -240,17 +236,17 @@ impl Session<'_> {
     }
 
     pub(super) fn halt_for_scratch(&mut self, fd: RawFd, errno: rustix::io::Errno) -> ! {
-        let name = self.outside.files.table[fd].name();
+        let name = self.files.table[fd].name();
         self.recorder.halt(format!("its scratch file {name} cannot be made again: {errno}"))
     }
 
     /// Whether replay can find the answer in the file itself. While a child has that too, reads and seeks are receipts.
     pub(super) fn is_private_scratch(&self, fd: RawFd) -> bool {
-        self.outside.files.table[fd].state == State::Scratch && !self.outside.children.has_unreaped()
+        self.files.table[fd].state == State::Scratch && !self.helpers.has_unreaped()
     }
 
     pub(crate) fn scratch_inodes(&self) -> Vec<Inode> {
-        let scratch = self.outside.files.table.select(|file| file.state == State::Scratch);
+        let scratch = self.files.table.select(|file| file.state == State::Scratch);
         scratch.into_iter().filter_map(|fd| Some(inode_of(&examine(borrow(fd), b"").ok()?))).collect()
     }
 
@@ -260,7 +256,7 @@ impl Session<'_> {
         anew: &mut Option<OwnedFd>,
         contents: &[u8],
     ) -> rustix::io::Result<()> {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let found = &files.table[fd].found;
         let anew = match anew {
             Some(anew) => anew,
@@ -281,7 +277,7 @@ impl Session<'_> {
         fd: RawFd,
         attributes: &Attributes,
     ) -> rustix::io::Result<OwnedFd> {
-        let files = &self.outside.files;
+        let files = &self.files;
         let (path, found) =
             (files.claims.path(format!("removed-{}", files.claims.rank).as_bytes()), &files.table[fd].found);
         let flags = OFlags::from_bits_retain(found.flags as u32) | OFlags::CLOEXEC;
@@ -304,23 +300,20 @@ impl Session<'_> {
 
     /// The call may have changed those of a directory or link that has been removed.
     pub(super) fn note_attributes_of_removed(&mut self, question: Question) {
-        for fd in self
-            .outside
-            .files
-            .table
-            .select(|file| file.found.kind == Kind::Removed && file.attributes.is_some())
+        for fd in
+            self.files.table.select(|file| file.found.kind == Kind::Removed && file.attributes.is_some())
         {
-            self.outside.files.table[fd].attributes = Some(self.remember(question, |_| Attributes::of(fd)));
+            self.files.table[fd].attributes = Some(self.remember(question, |_| Attributes::of(fd)));
         }
     }
 
     /// A stand-in has another parent.
     pub(super) fn refuse_to_leave_stand_in(&mut self, fd: RawFd) {
-        let files = &self.outside.files;
+        let files = &self.files;
         if files.table.contains(fd) && files.table[fd].found.kind == Kind::Removed {
             let is_stand_in = |session: &mut Self| {
                 session.require(fd);
-                let files = &session.outside.files;
+                let files = &session.files;
                 files.table[fd].found.at.path.starts_with(&files.claims.directory)
             };
             if self.remember(Question::about(SYS_rmdir, 0), is_stand_in) {
@@ -339,7 +332,7 @@ impl Session<'_> {
         asked: Asked,
         intent: &Intent<(Tick, Vec<Name>)>,
     ) -> Returned {
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         let (shown, name) = (table[fd].found.shown, &intent.before.1[0]);
         let descriptions = table.select(|file| file.state == State::Scratch && file.found.shown == shown);
         // One that has been made anew could be linked, though the original could not.
@@ -360,7 +353,7 @@ impl Session<'_> {
             let filled = Claim::whole(key(&(at.id, LINKED)), Action::Write);
             ((result, at), if result < 0 { Vec::new() } else { [&claims[..], &[filled]].concat() })
         });
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let is_same = FileId::of(borrow(fd)) == Ok(at.id);
         for &fd in descriptions.iter().filter(|_| result == 0) {
             let file = &mut files.table[fd];
@@ -379,14 +372,14 @@ impl Session<'_> {
         let is_nameless = |file: &File| {
             file.state == State::Scratch || file.state == State::Attached && file.attributes.is_some()
         };
-        for fd in self.outside.files.table.select(is_nameless) {
-            self.outside.files.table[fd].attributes = Some(Attributes::of(fd));
+        for fd in self.files.table.select(is_nameless) {
+            self.files.table[fd].attributes = Some(Attributes::of(fd));
         }
     }
 
     pub(super) fn restore_scratch_attributes(&mut self) {
-        for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
-            self.outside.files.table[fd].attributes.take().into_iter().for_each(|it| it.apply(fd));
+        for fd in self.files.table.select(|file| file.state == State::Scratch) {
+            self.files.table[fd].attributes.take().into_iter().for_each(|it| it.apply(fd));
         }
     }
 }

@@ -9,7 +9,7 @@ use super::lock_gaps::History;
 use super::lock_holders::Vigil;
 use super::lock_records::{Lock, Owner, Strength, script_holder};
 use super::table::Found;
-use crate::Session;
+use crate::session::Session;
 use regrow_shm::Board;
 use regrow_sys::borrow;
 use regrow_sys::paths::show;
@@ -82,7 +82,7 @@ impl Session<'_> {
         own: Option<u64>,
         holders: impl Iterator<Item = (usize, u32, RawFd)>,
     ) {
-        let (files, mut locks) = (&mut self.outside.files, Vec::new());
+        let (files, mut locks) = (&mut self.files, Vec::new());
         let shared = files.table.descriptors().find(|&fd| Some(files.table.description(fd)) == own);
         for (place, pid, fd) in holders {
             for lock in locks_shown_by(pid, fd) {
@@ -106,7 +106,7 @@ impl Session<'_> {
 
     /// They are about to be noted again. False if one has a lock of the script's own, whose history would be lost.
     pub(crate) fn forget_script_files(&mut self) -> bool {
-        let files = &mut self.outside.files.script_files;
+        let files = &mut self.files.script_files;
         files.iter().all(|file| file.locks.is_empty()) && {
             files.clear();
             true
@@ -117,7 +117,7 @@ impl Session<'_> {
     /// run of the script, or by a Python that was the rank until its child took over.
     pub(crate) fn record_all_locks(&mut self) {
         let own = self.locked_files().into_iter().map(|fd| (self.key_of(fd), self.locks_on(fd)));
-        let (own, rank) = (Vec::from_iter(own), self.outside.files.claims.rank);
+        let (own, rank) = (Vec::from_iter(own), self.files.claims.rank);
         let mut held = self.record_script_locks(None);
         for (key, locks) in own {
             self.in_job_directory(|log| log.record_locks_of(rank, key, &locks));
@@ -132,7 +132,7 @@ impl Session<'_> {
 
     /// On one file or on all. Returns the files and holders of the records.
     pub(super) fn record_script_locks(&mut self, only: Option<u64>) -> BTreeSet<(u64, u32)> {
-        let files = self.outside.files.script_files.iter();
+        let files = self.files.script_files.iter();
         let all =
             files.flat_map(|it| it.locks.iter().map(|(by, lock)| ((it.found.at.key(), *by), lock.clone())));
         let all = Vec::from_iter(all.filter(|((key, _), _)| only.is_none_or(|only| only == *key)));
@@ -147,7 +147,7 @@ impl Session<'_> {
     /// The rank is about to give up the description. The record of the script's is written before its own is removed.
     /// Says whether the script has that description.
     pub(super) fn leave_locks_to_script(&mut self, fd: RawFd) -> bool {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (own, holder) = (Some(files.table.description(fd)), script_holder(files.claims.rank, None));
         let Some(file) = files.script_files.iter_mut().find(|it| it.own == own) else { return false };
         file.locks.extend(files.table[fd].locks.of_description().map(|lock| (holder, lock.clone())));
@@ -156,7 +156,7 @@ impl Session<'_> {
 
     /// Call just before the rank forgets a lock, and after it has taken that again if it ever does.
     pub(super) fn leave_history_to_script(&mut self, fd: RawFd) {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (own, held) = (Some(files.table.description(fd)), &files.table[fd].locks);
         for file in files.script_files.iter_mut().filter(|it| it.own == own && !it.locks.is_empty()) {
             (file.history, file.is_covered) =
@@ -166,7 +166,7 @@ impl Session<'_> {
 
     /// The name of a file on which the script holds a lock.
     pub(crate) fn file_locked_by_script(&self) -> Option<String> {
-        self.outside.files.locked_by_script()
+        self.files.locked_by_script()
     }
 
     /// Live. The script is about to go on, so the kernel must know its locks, and only it can say when they end.
@@ -175,8 +175,8 @@ impl Session<'_> {
         if self.file_locked_by_script().is_none() {
             return;
         }
-        let of_descriptions = script_holder(self.outside.files.claims.rank, None);
-        let files = std::mem::take(&mut self.outside.files.script_files);
+        let of_descriptions = script_holder(self.files.claims.rank, None);
+        let files = std::mem::take(&mut self.files.script_files);
         for (file, opened) in
             files.iter().zip(reopened.as_deref_mut().unwrap_or_default()).filter(|it| !it.0.locks.is_empty())
         {
@@ -186,7 +186,7 @@ impl Session<'_> {
                 self.recorder.halt(format!("it failed while {doing}, and that cannot be opened again"))
             };
             // The rank's description still has its locks, so the script gets that, and they are not free in between.
-            let table = &self.outside.files.table;
+            let table = &self.files.table;
             let own = table.descriptors().find(|&fd| Some(table.description(fd)) == file.own);
             let own = own.filter(|&fd| file.is_covered || !locks_shown_by("self", fd).is_empty());
             match own.and_then(|fd| rustix::io::fcntl_dupfd_cloexec(borrow(fd), 3).ok()) {

@@ -3,9 +3,8 @@
 //! A segment of `IPC_PRIVATE` is found only by its id. If it has gone before the rank next communicates, changes something
 //! or starts a child, then nobody has learnt that. It was plain memory, and replay makes another.
 
-use crate::Session;
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::session::{Layer, Question, Session};
+use crate::threads::Patience;
 use libc::*;
 use regrow_sys::process::real_pid;
 use regrow_sys::{Op, Returned, Syscall, raw};
@@ -27,8 +26,8 @@ pub fn is_private(id: i32) -> bool {
 pub fn answer(call: Syscall) -> Option<Returned> {
     let is_making = call.number == SYS_shmget && call.int(0) == IPC_PRIVATE;
     (is_making || call.number == SYS_shmat && is_private(call.int(0))).then_some(())?;
-    threads::enter(Patience::Endless, |session| {
-        let untold = &mut session.outside.files.untold_segments;
+    Session::enter(Patience::Endless, |session| {
+        let untold = &mut session.files.untold_segments;
         if !is_making {
             *untold.get_mut(&call.int(0))? = true;
             return Some(call.execute());
@@ -36,7 +35,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         let result = call.execute();
         if result >= 0 {
             untold.insert(result as i32, false);
-            session.outside.files.note_unannounced_segment(result as u64);
+            session.files.note_unannounced_segment(result as u64);
         }
         Some(result)
     })?
@@ -45,7 +44,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
 /// Lets the call be made, and halts the job if replay comes to it.
 #[inline(never)]
 pub fn use_only_once(call: Syscall, what: &'static str) {
-    threads::enter(Patience::Endless, |session| session.use_only_once(call.number, what));
+    Session::enter(Patience::Endless, |session| session.use_only_once(call.number, what));
 }
 
 impl Session<'_> {
@@ -53,14 +52,14 @@ impl Session<'_> {
         if self.intend(Question::about(number, 0), |_| ()).in_doubt {
             self.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
         }
-        self.outside.has_used_ipc = true;
+        self.files.has_used_ipc = true;
         self.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
         self.recorder.await_lease();
     }
 
     /// Comes before the rank can tell another process anything.
     pub(crate) fn disclose_segments(&mut self) {
-        let untold = std::mem::take(&mut self.outside.files.untold_segments);
+        let untold = std::mem::take(&mut self.files.untold_segments);
         if untold.into_iter().any(|(id, is_attached)| is_attached && is_private(id)) {
             self.use_only_once(SYS_shmat, regrow_sys::table::SHARED_MEMORY);
         }

@@ -12,8 +12,7 @@ use super::mapping::Mapping;
 use super::names::Name;
 use super::scratch::lease;
 use super::table::{Inode, examine};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use libc::*;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::real_pid;
@@ -189,15 +188,15 @@ fn contents_if_own(mapping: &Mapping, file: OwnedFd) -> Option<Contents> {
 impl Session<'_> {
     /// `name` has been removed. `file` is from [`Files::open_semaphore`].
     pub(super) fn adopt_semaphore(&mut self, name: &Name, file: Option<OwnedFd>) {
-        let Some(slot) = self.outside.files.slot_of_semaphore(name) else { return };
+        let Some(slot) = self.files.slot_of_semaphore(name) else { return };
         let look = |session: &mut Self| {
             let file = file.filter(|file| !may_be_opened(&name.path(), file.as_raw_fd()))?;
-            contents_if_own(&session.outside.files.mappings[&slot], file)
+            contents_if_own(&session.files.mappings[&slot], file)
         };
         let Some(contents) = self.remember(Question::about(SYS_unlink, size_of::<sem_t>()), look) else {
             return;
         };
-        let mapping = &self.outside.files.mappings[&slot];
+        let mapping = &self.files.mappings[&slot];
         let (address, shown, is_replayed) = (mapping.call.args[0], mapping.file.shown, mapping.is_replayed);
         if is_replayed {
             let args = [address, PAGE, (PROT_READ | PROT_WRITE) as usize, 0, 0, 0];
@@ -211,14 +210,14 @@ impl Session<'_> {
             self.recorder.await_lease();
         }
         self.end_mapping(slot);
-        let semaphores = &mut self.outside.files.semaphores;
+        let semaphores = &mut self.files.semaphores;
         semaphores.own.extend(shared_pages("self").remove(&address).map(|it| (address, (it, shown))));
-        self.outside.files.table.reserved = semaphores.own.values().map(|it| it.1).collect();
+        self.files.table.reserved = semaphores.own.values().map(|it| it.1).collect();
     }
 
     /// A child is about to be given the rank's memory, or a copy. Replay halts there.
     pub(crate) fn share_semaphores(&mut self) {
-        let semaphores = &mut self.outside.files.semaphores;
+        let semaphores = &mut self.files.semaphores;
         if semaphores.are_any_own() {
             semaphores.forget_closed();
             semaphores.may_be_shared |= semaphores.are_any_own();
@@ -227,11 +226,11 @@ impl Session<'_> {
 
     /// Before a capture, which refuses any that another process may have.
     pub(super) fn review_semaphores(&mut self) {
-        let (semaphores, children) = (&mut self.outside.files.semaphores, &self.outside.children);
+        let (semaphores, children) = (&mut self.files.semaphores, &*self.helpers);
         if semaphores.are_any_own() {
             semaphores.forget_closed();
         }
-        if !semaphores.may_be_shared || children.has_unreaped() || children.has_descendants {
+        if !semaphores.may_be_shared || children.has_unreaped() || self.files.has_descendants {
             return;
         }
         let mut objects = procfs::other_processes().flat_map(|pid| shared_pages(pid).into_values());

@@ -4,9 +4,8 @@
 //! If the name can no longer be had, the socket gets one that nobody knows. That halts the job if the rank still needs it.
 
 use super::turns::{self, Ask};
-use crate::Session;
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::session::{Layer, Question, Session};
+use crate::threads::Patience;
 use libc::*;
 use regrow_sys::paths::show;
 use regrow_sys::{Returned, Syscall, borrow, buffer, failure, role};
@@ -44,7 +43,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
             if HAS_UNREACHABLE.load(Relaxed) && call.int(0) >= 0 && role::is_rank() =>
         {
             let socket = socket_at(call.int(0))?;
-            threads::enter(Patience::Brief, |session| session.refuse_socket(|it| it.inode == socket));
+            Session::enter(Patience::Brief, |session| session.refuse_socket(|it| it.inode == socket));
             None
         }
         _ => None,
@@ -90,15 +89,15 @@ impl Session<'_> {
                 let _ = rustix::net::shutdown(borrow(call.int(0)), rustix::net::Shutdown::Read);
                 socket.give_up();
             }
-            self.outside.files.sockets.push(socket);
-            self.outside.files.expect_attaching();
+            self.files.sockets.push(socket);
+            self.files.expect_attaching();
         }
         result
     }
 
     /// The program has been told that the name `from` has become `to`, which is empty for a removal.
     pub(super) fn follow_socket(&mut self, from: &[u8], to: &[u8]) {
-        for socket in self.outside.files.sockets.iter_mut().filter(|it| it.path == from) {
+        for socket in self.files.sockets.iter_mut().filter(|it| it.path == from) {
             let is_there = rustix::fs::lstat(from).is_ok_and(|it| it.st_mode & S_IFMT == S_IFSOCK);
             if !socket.is_unreachable && is_there {
                 // Whatever has the new name by now stays.
@@ -113,7 +112,7 @@ impl Session<'_> {
 
     /// Replay has ended.
     pub(super) fn require_sockets(&mut self) {
-        if !self.outside.files.sockets.is_empty() {
+        if !self.files.sockets.is_empty() {
             let open = Vec::from_iter(self.inherited_descriptors().into_iter().filter_map(socket_at));
             self.refuse_socket(|it| !it.path.is_empty() && open.contains(&it.inode));
             HAS_UNREACHABLE.store(false, Relaxed);
@@ -121,8 +120,7 @@ impl Session<'_> {
     }
 
     fn refuse_socket(&mut self, is_needed: impl Fn(&Replayed) -> bool) {
-        if let Some(socket) = self.outside.files.sockets.iter().find(|it| it.is_unreachable && is_needed(it))
-        {
+        if let Some(socket) = self.files.sockets.iter().find(|it| it.is_unreachable && is_needed(it)) {
             let what = format!("the socket {}", show(&socket.path));
             self.recorder
                 .halt(format!("it used {}, and what passed through that was not recorded", what.trim_end()));

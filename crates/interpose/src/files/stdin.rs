@@ -6,10 +6,9 @@
 use super::MOST_RECORDED;
 use super::pipes;
 use super::turns::{self, Ask};
-use crate::Session;
 use crate::fence::{self, Fence};
-use crate::session::Question;
-use crate::threads::{self, Patience};
+use crate::session::{Layer, Question, Session};
+use crate::threads::Patience;
 use libc::*;
 use regrow_shm::{Board, Want};
 use regrow_sys::masks::mask_signals;
@@ -105,7 +104,7 @@ fn open_at(offset: u64) -> Result<OwnedFd> {
 /// read before that, if any. `None` if the receipts are in use.
 fn await_arrival(fd: RawFd) -> Option<Option<i32>> {
     let mut held = None;
-    while threads::enter(Patience::Endless, |it| {
+    while Session::enter(Patience::Endless, |it| {
         !it.recorder.is_replaying_receipts() && board().has_late_input()
     })? {
         if !is_blocking(fd) {
@@ -185,7 +184,7 @@ pub fn read(call: Syscall) -> Option<Returned> {
 /// The rank is about to take bytes from it that no receipt will hold.
 pub fn before_transfer(call: Syscall) {
     crate::files::segments::use_only_once(call, "`splice` or the like on its stdin");
-    threads::enter(Patience::Endless, |session| session.catch_up_with_stdin());
+    Session::enter(Patience::Endless, |session| session.catch_up_with_stdin());
 }
 
 impl Session<'_> {
@@ -199,7 +198,7 @@ impl Session<'_> {
     fn read_stdin(&mut self, bytes: &mut [u8], failed: Option<i32>) -> Returned {
         let (result, offset) =
             self.remember_filling(Question::about(SYS_read, bytes.len()), bytes, |session, bytes| {
-                let offset = session.outside.files.stdin_offset;
+                let offset = session.files.stdin_offset;
                 if let Some(errno) = failed {
                     return ((failure(errno), offset), 0);
                 }
@@ -209,13 +208,13 @@ impl Session<'_> {
                     Ok(((len as Returned, position(&pipe)?), len))
                 })
             });
-        self.outside.files.stdin_offset = offset;
+        self.files.stdin_offset = offset;
         result
     }
 
     /// Comes before another process may read it, and before the rank asks what it holds. Replay does not mind.
     pub(crate) fn catch_up_with_stdin(&mut self) {
-        if let offset @ 1.. = self.outside.files.stdin_offset {
+        if let offset @ 1.. = self.files.stdin_offset {
             self.wait_out("read its stdin", |_| open_at(offset));
         }
     }
@@ -223,6 +222,6 @@ impl Session<'_> {
     /// How far it has been read by now. It makes no receipt.
     pub(super) fn measure_stdin(&mut self) -> u64 {
         let here = board().input().map(|_| self.wait_out("read its stdin", |_| position(&open()?)));
-        self.outside.files.stdin_offset.max(here.unwrap_or(0))
+        self.files.stdin_offset.max(here.unwrap_or(0))
     }
 }

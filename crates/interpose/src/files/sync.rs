@@ -5,8 +5,8 @@
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
 use super::table::{Kind, State, Version, time_of, version};
-use crate::Session;
 use crate::outage::is_outage;
+use crate::session::Session;
 use regrow_sys::changes::is_writable;
 use regrow_sys::paths::{moved, parent, show};
 use regrow_sys::{Returned, borrow};
@@ -44,7 +44,7 @@ impl Session<'_> {
     /// it, so that halts the job.
     pub(super) fn sync(&mut self, fd: RawFd) {
         self.require(fd);
-        if self.outside.files.table[fd].found.at.host.is_none()
+        if self.files.table[fd].found.at.host.is_none()
             && let Err(errno) = sync(borrow(fd))
         {
             self.halt_unstored(fd, errno);
@@ -54,15 +54,15 @@ impl Session<'_> {
     /// The same where nothing is unsynced but the current run of writes, so that an outage can be waited out.
     pub(super) fn sync_run(&mut self, fd: RawFd) {
         self.require(fd);
-        if self.outside.files.table[fd].found.at.host.is_none() {
+        if self.files.table[fd].found.at.host.is_none() {
             self.sync_now(fd);
         }
     }
 
     /// Live or in replay: notes what `sync` has left undone.
     pub(super) fn put_off_sync(&mut self, fd: RawFd) {
-        let found = &self.outside.files.table[fd].found;
-        if found.at.host.is_some() && !self.outside.files.put_off.0.contains(&found.at.path) {
+        let found = &self.files.table[fd].found;
+        if found.at.host.is_some() && !self.files.put_off.0.contains(&found.at.path) {
             self.put_off(found.at.path.clone());
         }
     }
@@ -70,36 +70,36 @@ impl Session<'_> {
     /// The name `path` has been made or removed.
     pub(super) fn note_changed(&mut self, path: &[u8]) {
         self.note_if_in_system(path);
-        self.outside.files.inputs.note_change(|input, _| input == path);
+        self.files.inputs.note_change(|input, _| input == path);
         self.put_off(parent(path).to_vec());
     }
 
     /// Another rank may have written what now has this name, and would sync it under its old one.
     pub(super) fn note_renamed(&mut self, path: &[u8]) {
         self.note_changed(path);
-        if !self.outside.files.own_disk.spans_hosts {
+        if !self.files.own_disk.spans_hosts {
             self.put_off(path.to_vec());
         }
     }
 
     fn put_off(&mut self, path: Vec<u8>) {
-        if self.outside.files.put_off.0.len() >= MOST_PUT_OFF {
+        if self.files.put_off.0.len() >= MOST_PUT_OFF {
             self.sync_for_checkpoint();
         }
-        self.outside.files.put_off.0.insert(path);
+        self.files.put_off.0.insert(path);
     }
 
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
     pub(super) fn sync_for_checkpoint(&mut self) {
-        let mut paths = std::mem::take(&mut self.outside.files.put_off.0);
+        let mut paths = std::mem::take(&mut self.files.put_off.0);
         // An open file is synced through its own descriptor, since closing another would drop its locks.
-        let open = self.outside.files.table.select(|file| {
+        let open = self.files.table.select(|file| {
             file.state == State::Attached
                 && file.found.flags & libc::O_PATH == 0
                 && (file.written.is_some() || paths.contains(&file.found.at.path))
         });
         for fd in open {
-            paths.remove(&self.outside.files.table[fd].found.at.path);
+            paths.remove(&self.files.table[fd].found.at.path);
             self.sync_now(fd);
         }
         for path in paths {
@@ -115,7 +115,7 @@ impl Session<'_> {
                     synced.unwrap_or_else(|errno| self.halt_unstored_at(&path, errno));
                 }
                 // Another rank may have renamed it. Then only a sync of the whole disk finds it for an archive.
-                Err(_) => self.outside.has_had_helpers = true,
+                Err(_) => self.files.has_had_helpers = true,
             }
         }
     }
@@ -129,7 +129,7 @@ impl Session<'_> {
 
     /// Whether `fd` is on a file server, and this is what those say in an outage.
     pub(super) fn is_outage_of(&self, fd: RawFd, errno: Errno) -> bool {
-        let found = &self.outside.files.table[fd].found;
+        let found = &self.files.table[fd].found;
         is_outage(errno) && found.at.host.is_none() && found.kind != Kind::Generated
     }
 
@@ -162,7 +162,7 @@ impl Session<'_> {
     }
 
     pub(super) fn halt_unstored(&mut self, fd: RawFd, errno: Errno) -> ! {
-        self.halt_unstored_at(&self.outside.files.table[fd].found.at.path.clone(), errno)
+        self.halt_unstored_at(&self.files.table[fd].found.at.path.clone(), errno)
     }
 
     fn halt_unstored_at(&mut self, path: &[u8], errno: Errno) -> ! {

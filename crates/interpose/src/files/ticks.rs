@@ -12,7 +12,7 @@
 //! after it changes what it does not own. Of any two ranks one does, and ranks that keep to their own files write nothing in common.
 
 use super::claims::{Action, Claim, Kept, Key, Log, key};
-use crate::Session;
+use crate::session::Session;
 use regrow_undo::identity::true_size_where;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
@@ -211,7 +211,7 @@ impl Session<'_> {
 
     /// Follows a reading, before a change to `claims`. Gives a later time, unless other ranks' changes to those have earlier ones.
     pub(super) fn tick_as_guest(&mut self, claims: &[Claim]) -> Option<Tick> {
-        (!self.outside.files.claims.owns(claims)).then(|| self.in_job_directory(Log::advance))
+        (!self.files.claims.owns(claims)).then(|| self.in_job_directory(Log::advance))
     }
 }
 

@@ -25,8 +25,9 @@ use super::location::{Location, open_path};
 use super::names::unless_absent;
 use crate::fence::{self, Fence};
 use crate::files::{is_a_file, may_change};
+use crate::lease;
 use crate::loan::{has_descendants, own_family};
-use crate::{Session, lease};
+use crate::session::Session;
 use libc::*;
 use regrow_shm::Board;
 use regrow_sys::changes::is_writable;
@@ -206,7 +207,7 @@ impl Session<'_> {
     /// Tells the job directory from a copy of it, which lacks the fences of other machines. `None` if it cannot be used,
     /// which a command can do without.
     pub(crate) fn home_of_fences(&self) -> Option<Key> {
-        let at = Location::of(open_path(CWD, &self.outside.files.claims.directory).ok()?.as_fd()).ok()?;
+        let at = Location::of(open_path(CWD, &self.files.claims.directory).ok()?.as_fd()).ok()?;
         Some(key(&(at.id, at.host)))
     }
 
@@ -235,7 +236,7 @@ impl Session<'_> {
 
     /// Call when all that a child has left is in receipts.
     pub(crate) fn lower_fence_of_commands(&mut self) {
-        if fence::is_raised(Fence::Command) && !self.outside.children.may_be_running() && !has_descendants() {
+        if fence::is_raised(Fence::Command) && !self.helpers.may_be_running() && !has_descendants() {
             self.recorder.await_lease();
             fence::lower(Fence::Command);
         }

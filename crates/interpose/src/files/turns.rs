@@ -11,11 +11,10 @@
 //! A thread that waits in vain goes on. Its call is then compared with the receipts like any other. Replay has no peers to
 //! wait for, so a thread may be early by as long as the first run took. No wait is in vain before that time has passed too.
 
-use crate::Session;
 use crate::order::entries::{self, Hooks, Purpose};
 use crate::order::regions::is_in_region;
 use crate::python;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use crate::threads::{self, Patience, end_of_long_sleep};
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use regrow_shm::clock;
@@ -196,7 +195,7 @@ impl Wait {
     }
 }
 
-/// [`threads::enter`] for a file call.
+/// [`Session::enter`] for a file call.
 pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     enter_under_limits(asked, |session| {
         let _lifted = lift_limits();
@@ -204,10 +203,10 @@ pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T>
     })
 }
 
-/// Likewise [`threads::enter_under_limits`].
+/// Likewise [`Session::enter_under_limits`].
 pub fn enter_under_limits<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     let enter = || {
-        enter_when(
+        enter_when::<Session, T>(
             Some(Purpose::Call),
             Patience::Endless,
             |session, wait| session.take_turn(asked, wait),
@@ -224,9 +223,13 @@ pub fn enter_under_limits<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T)
     result
 }
 
-/// [`threads::enter`] for any other call that has a receipt.
-pub fn enter_for<T>(step: Step, patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    enter_when(
+/// [`Session::enter`] for any other call that has a receipt.
+pub(crate) fn enter_for<L: Layer, T>(
+    step: Step,
+    patience: Patience,
+    action: impl FnOnce(&mut L::Of<'_>) -> T,
+) -> Option<T> {
+    enter_when::<L, T>(
         Some(if step == Step::Call { Purpose::Call } else { Purpose::Reading }),
         patience,
         |session, wait| session.may_take(step, wait),
@@ -248,7 +251,8 @@ pub fn share_entries() {
     #[cold]
     fn share() {
         let take_turn = |session: &mut Session, wait: &mut Wait| session.take_turn(Ask::Mpi, wait);
-        enter_when(None, Patience::Endless, take_turn, |_| entries::share()).unwrap_or_else(entries::share)
+        enter_when::<Session, ()>(None, Patience::Endless, take_turn, |_| entries::share())
+            .unwrap_or_else(entries::share)
     }
     if !threads::is_recorded_thread() && !entries::is_shared() {
         share();
@@ -256,11 +260,11 @@ pub fn share_entries() {
 }
 
 #[inline]
-fn enter_when<T>(
+fn enter_when<L: Layer, T>(
     purpose: Option<Purpose>,
     mut patience: Patience,
     is_due: impl Fn(&mut Session, &mut Wait) -> bool,
-    action: impl FnOnce(&mut Session) -> T,
+    action: impl FnOnce(&mut L::Of<'_>) -> T,
 ) -> Option<T> {
     let (mut action, mut wait) = (Some(action), Wait::default());
     let mut entry = None;
@@ -269,9 +273,9 @@ fn enter_when<T>(
         if is_shared && entry.is_none() && role::is_rank() && !threads::lookups::is_under_way() {
             entry = purpose.and_then(entries::enter);
         }
-        match threads::enter_under_limits(patience, |it| {
+        match L::enter_under_limits(patience, |it| {
             action
-                .take_if(|_| is_shared == entries::is_shared() && is_due(it, &mut wait))
+                .take_if(|_| is_shared == entries::is_shared() && is_due(&mut it.files(), &mut wait))
                 .map(|action| action(it))
         }) {
             Some(None) => wait.nap(),
@@ -294,17 +298,17 @@ impl Session<'_> {
     }
 
     fn next_turn(&mut self) -> Option<Turn> {
-        let (call, next) = (self.latest_call(), self.outside.files.turns.replay.next);
+        let (call, next) = (self.latest_call(), self.files.turns.replay.next);
         let peek = || question().decode(&self.recorder.peek()??, &mut []);
         let turn = next.filter(|it| it.0 == call).map_or_else(peek, |it| it.1);
-        self.outside.files.turns.replay.next = Some((call, turn));
+        self.files.turns.replay.next = Some((call, turn));
         turn
     }
 
     /// A main thread that looks now and then whether this one has finished sleeps for ever, so that excuses it only for a while.
     fn due(&mut self, wait: &Wait) -> Duration {
         let by_record = self.next_turn().map(|turn| {
-            let (turns, began) = (&self.outside.files.turns, running_time().saturating_sub(wait.lasted()));
+            let (turns, began) = (&self.files.turns, running_time().saturating_sub(wait.lasted()));
             (turns.born + turn.age).max(began + turn.age.saturating_sub(turns.replay.reached))
         });
         let awaits_main = !threads::is_recorded_thread() && wait.lasted() < FOR_TURN.1;
@@ -341,11 +345,11 @@ impl Session<'_> {
         let comes_first = self.next_turn().is_some_and(|turn| {
             turn.progress <= progress && (step == Step::Call || turn.glances.is_some_and(|it| it <= glances))
         });
-        if !comes_first || self.outside.files.turns.replay.gave_up == Some((call, step)) {
+        if !comes_first || self.files.turns.replay.gave_up == Some((call, step)) {
             return false;
         }
         self.time(wait);
-        let replay = &mut self.outside.files.turns.replay;
+        let replay = &mut self.files.turns.replay;
         replay.halted_at = call;
         if wait.is_in_vain(if step == Step::Call { FOR_TURN } else { FOR_READING }) {
             replay.gave_up = Some((call, step));
@@ -358,7 +362,7 @@ impl Session<'_> {
         if entries::is_shared() {
             return true;
         }
-        let (call, turns) = (self.latest_call(), &self.outside.files.turns);
+        let (call, turns) = (self.latest_call(), &self.files.turns);
         let after = if turns.since.0 == call { turns.since.1 } else { 0 };
         if wait.stand.is_some() {
             self.time(wait);
@@ -366,19 +370,19 @@ impl Session<'_> {
         let Some(begins) = self.begins_turn(asked, after, wait) else {
             self.time(wait);
             if threads::is_recorded_thread() {
-                self.outside.files.turns.replay.halted_at = call;
+                self.files.turns.replay.halted_at = call;
             }
             return false;
         };
         let (thread, is_second_thread) = (regrow_sys::process::thread(), !threads::is_recorded_thread());
         let begun = begins.then(|| {
             let glances = (is_second_thread && !is_in_region()).then(|| self.glances());
-            let (progress, age) = (self.recorder.progress(), self.outside.files.turns.age());
+            let (progress, age) = (self.recorder.progress(), self.files.turns.age());
             let own = Turn { thread, asked: asked.digest(), after, progress, glances, is_second_thread, age };
             self.remember(question(), |_| own)
         });
         let now = self.latest_call();
-        let turns = &mut self.outside.files.turns;
+        let turns = &mut self.files.turns;
         turns.replay.have_stood_in |= wait.is_in_vain(FOR_TURN) && !turns.are_short();
         turns.replay.have_swapped |= begun.is_some_and(|it| it.thread != thread);
         turns.replay.reached = begun.map_or(turns.replay.reached, |it| it.age);
@@ -393,15 +397,15 @@ impl Session<'_> {
 
     /// Whether this file call begins a turn. `None` if it has to wait.
     fn begins_turn(&mut self, asked: Ask, after: u64, wait: &Wait) -> Option<bool> {
-        let (is_main, are_short) = (threads::is_recorded_thread(), self.outside.files.turns.are_short());
+        let (is_main, are_short) = (threads::is_recorded_thread(), self.files.turns.are_short());
         if !self.recorder.is_replaying_receipts() {
             // A predecessor's main thread may have sent and written more before this call, with no receipt to show it.
-            let may_trail = self.recorder.is_in_replay() || self.outside.files.run.is_in_doubt;
+            let may_trail = self.recorder.is_in_replay() || self.files.run.is_in_doubt;
             let goes_first =
                 wait.exceeds(FOR_NEW_GROUND) && (!self.recorder.owes_sends() || wait.is_in_vain(FOR_TURN));
             return (is_main || !may_trail || goes_first).then_some(!is_main || are_short);
         }
-        let (turn, replay) = (self.next_turn(), &self.outside.files.turns.replay);
+        let (turn, replay) = (self.next_turn(), &self.files.turns.replay);
         let goes_on = !are_short && (is_main || replay.have_stood_in && wait.lasted() > FOR_STAND_IN);
         let is_own = |turn: &Turn| {
             turn.asked == asked.digest()

@@ -18,8 +18,7 @@ use super::late::effects;
 use super::location::{refresh, reopen};
 use super::mapped_words::{BusyWords, MappedWords};
 use super::table::{Kind, State, is_listed};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question, Session};
 use regrow_protocol::crc;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{WRITES_MADE_AT, clock};
@@ -226,7 +225,7 @@ impl super::Files {
 impl Session<'_> {
     /// Call before the rank sends, receives or waits: it may tell another rank how far it has come, or be told.
     pub fn prepare_to_communicate(&mut self) {
-        self.outside.files.unannounced.clear();
+        self.files.unannounced.clear();
         self.disclose_segments();
         self.check_early_mappings();
         self.settle();
@@ -244,11 +243,11 @@ impl Session<'_> {
         appends: Option<bool>,
     ) -> Returned {
         self.disclose_segments();
-        let has_flag = self.outside.files.table[fd].found.flags & libc::O_APPEND != 0;
+        let has_flag = self.files.table[fd].found.flags & libc::O_APPEND != 0;
         if at.is_none() || appends.unwrap_or(has_flag) {
             self.follow_offset(fd);
         }
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let flag = appends.filter(|&appends| appends != has_flag);
         let question = Question::about(libc::SYS_write, fd as usize);
         if file.state == State::Scratch {
@@ -268,17 +267,17 @@ impl Session<'_> {
         }
         let (start, inode) = (at.unwrap_or(file.found.offset), file.found.shown);
         // Writes are held back description by description, so those of two must not overlap.
-        let table = &self.outside.files.table;
+        let table = &self.files.table;
         if file.written.is_none()
             && !table.select(|it| it.written.is_some() && it.found.shown == inode).is_empty()
         {
             self.settle();
         }
         // Each step of a run's first write would lift them anew.
-        let _lifted = self.outside.files.run.since.is_none().then(lift_limits);
-        if self.outside.files.run.since.is_none() {
+        let _lifted = self.files.run.since.is_none().then(lift_limits);
+        if self.files.run.since.is_none() {
             let intent = self.intend(question, |session| session.read_tick());
-            let files = &mut self.outside.files;
+            let files = &mut self.files;
             (files.run.since, files.run.is_in_doubt) = (Some(intent.before), intent.in_doubt);
             files.last_live = intent.before;
             files.run.position = key(&(intent.before, self.recorder.position().0)) / POSITIONS * POSITIONS;
@@ -287,7 +286,7 @@ impl Session<'_> {
         let digest = self.vouch_for_write(fd, start, bytes);
         let recalled = self.recorder.recall();
         // Such a write has a receipt, so a predecessor cannot have got beyond it.
-        if self.outside.files.run.is_in_doubt
+        if self.files.run.is_in_doubt
             && matches!(recalled, Recalled::Live)
             && is_too_long(start + bytes.len() as u64)
         {
@@ -295,7 +294,7 @@ impl Session<'_> {
         }
         let mut has_arrived = false;
         let result = match recalled {
-            Recalled::Live if !self.outside.files.run.is_in_doubt => {
+            Recalled::Live if !self.files.run.is_in_doubt => {
                 self.look_before_writing(fd, start..start + bytes.len() as u64);
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
                 let turn = self.await_lease_in_turn(fd, start..start + bytes.len() as u64, at.is_none());
@@ -313,8 +312,8 @@ impl Session<'_> {
             }
             Recalled::Live => {
                 self.recorder.pass();
-                if self.outside.files.table[fd].found.at.host.is_none() {
-                    self.outside.files.run.unanswered.push((fd, start..start + bytes.len() as u64));
+                if self.files.table[fd].found.at.host.is_none() {
+                    self.files.run.unanswered.push((fd, start..start + bytes.len() as u64));
                 }
                 bytes.len() as i64
             }
@@ -327,7 +326,7 @@ impl Session<'_> {
         };
 
         let Ok(len @ 1..) = usize::try_from(result) else { return result };
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         files.windows.note_write(inode, end);
         files.rewritten_blocks.note_write(inode, start, &bytes[..len]);
@@ -367,7 +366,7 @@ impl Session<'_> {
 
     /// Gives or checks the digest that precedes a write, and returns it, unless that only extends the file.
     fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) -> Option<u64> {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let written = files.table[fd].written.get_or_insert_default();
         let (end, has_keeper) = (written.extension.as_ref().map(|it| it.end), written.has_keeper);
         // A successor needs a new receipt when another thread comes first, and must then know how far this one wrote.
@@ -394,7 +393,7 @@ impl Session<'_> {
                 self.require(fd);
                 let since = if end.is_none() { self.tick_for_file(fd) } else { 0 };
                 // A size that is too small can only make a successor halt, so the file server is asked once in a run.
-                let is_remote = self.outside.files.table[fd].found.at.host.is_none();
+                let is_remote = self.files.table[fd].found.at.host.is_none();
                 let size = end.unwrap_or_else(|| true_size_where(borrow(fd), is_remote).unwrap_or(0));
                 let answer = (since, size, self.keeper_for(fd));
                 self.recorder.note(Some(question.encode(&(digest, answer), &[])));
@@ -406,7 +405,7 @@ impl Session<'_> {
                 None => self.stray(),
             },
         };
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         let (written, overwrites) =
             (files.table[fd].written.get_or_insert_default(), &mut files.run.overwrites);
         let end = size.max(start + bytes.len() as u64);
@@ -418,7 +417,7 @@ impl Session<'_> {
 
     /// Live, before the run's first write to `fd`: its [`Written::since`].
     fn tick_for_file(&mut self, fd: RawFd) -> Tick {
-        let files = &self.outside.files;
+        let files = &self.files;
         // Nothing can have ordered another rank's change before this one.
         if files.unannounced.contains(&files.table[fd].found.shown) && self.locked_files().is_empty() {
             return 0;
@@ -427,12 +426,12 @@ impl Session<'_> {
     }
 
     fn since_for(&self, fd: RawFd) -> Tick {
-        let files = &self.outside.files;
+        let files = &self.files;
         files.run.since.max(files.table[fd].written.as_ref().map(|it| it.since)).unwrap_or(0)
     }
 
     pub(super) fn halt_for_other_bytes(&mut self, fd: RawFd) -> ! {
-        let name = self.outside.files.table[fd].name();
+        let name = self.files.table[fd].name();
         self.diverge(&format!("what it wrote to {name} differs from the first time"))
     }
 
@@ -455,17 +454,17 @@ impl Session<'_> {
     }
 
     fn written_files(&self) -> Vec<RawFd> {
-        self.outside.files.table.select(|file| file.written.is_some())
+        self.files.table.select(|file| file.written.is_some())
     }
 
     /// A claim that has to be widened is doubled, so that a long run needs few.
     fn claim_for_writing(&mut self, fd: RawFd, range: Range<u64>) {
         self.require(fd);
-        if self.outside.files.table[fd].written.as_ref().is_none_or(|it| it.claimed.is_empty()) {
+        if self.files.table[fd].written.as_ref().is_none_or(|it| it.claimed.is_empty()) {
             let _lifted = lift_limits();
             self.require_no_intruder_in(fd);
         }
-        let claimed = &mut self.outside.files.table[fd].written.get_or_insert_default().claimed;
+        let claimed = &mut self.files.table[fd].written.get_or_insert_default().claimed;
         if claimed.start <= range.start && range.end <= claimed.end {
             return;
         }
@@ -475,7 +474,7 @@ impl Session<'_> {
             _ if range.start < claimed.start => range.start.saturating_sub(len)..claimed.end.max(range.end),
             _ => claimed.start..range.end.saturating_add(len),
         };
-        let files = self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]);
+        let files = self.written_files().into_iter().map(|fd| &self.files.table[fd]);
         let claims = files.filter_map(|file| {
             Some(Claim {
                 key: file.found.at.key(),
@@ -487,18 +486,18 @@ impl Session<'_> {
         self.recorder.await_lease();
         self.choose_subject();
         self.claim(Stage::Begun, claims, None);
-        self.outside.files.run.claimed.get_or_insert_with(clock);
+        self.files.run.claimed.get_or_insert_with(clock);
         self.list_before_change(fd);
     }
 
     fn choose_subject(&mut self) {
-        let (written, files) = (self.written_files(), &mut self.outside.files);
+        let (written, files) = (self.written_files(), &mut self.files);
         let at = written.into_iter().map(|fd| &files.table[fd].found.at).min_by_key(|at| at.host.is_some());
         files.claims.subject = at.cloned().unwrap_or_default();
     }
 
     fn unpublished_claims(&self) -> Vec<Claim> {
-        let files = self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]);
+        let files = self.written_files().into_iter().map(|fd| &self.files.table[fd]);
         let claims = files.flat_map(|file| {
             let (key, ranges) = (file.found.at.key(), file.written.iter().flat_map(|it| &it.unpublished));
             ranges.map(move |range| Claim { key, range: range.clone(), action: Action::Write })
@@ -508,14 +507,9 @@ impl Session<'_> {
 
     /// Ends the wide claim, if there is one. Timing may decide when, so this makes no receipt.
     pub(super) fn publish_writes(&mut self) {
-        if self.outside.files.run.claimed.take().is_some() {
-            self.claim(
-                Stage::Ended,
-                self.unpublished_claims(),
-                Some((self.outside.files.run.id(), Vec::new())),
-            );
-            self.outside
-                .files
+        if self.files.run.claimed.take().is_some() {
+            self.claim(Stage::Ended, self.unpublished_claims(), Some((self.files.run.id(), Vec::new())));
+            self.files
                 .table
                 .files()
                 .flat_map(|file| &mut file.written)
@@ -525,16 +519,16 @@ impl Session<'_> {
 
     /// A successor of this capture is in doubt only of later writes.
     pub(super) fn renew_run(&mut self) {
-        if self.outside.files.run.since.is_some() && !self.outside.files.run.is_in_doubt {
-            self.outside.files.run.since = Some(self.read_tick());
-            let written = self.outside.files.table.files().flat_map(|file| &mut file.written);
+        if self.files.run.since.is_some() && !self.files.run.is_in_doubt {
+            self.files.run.since = Some(self.read_tick());
+            let written = self.files.table.files().flat_map(|file| &mut file.written);
             written.for_each(|written| written.extension = None);
         }
     }
 
     /// The program may be watching a file for the sign of a rank that in turn is waiting for this one's claim to end.
     pub(crate) fn publish_old_writes(&mut self) {
-        if self.outside.files.run.claimed.is_some_and(|claimed| clock() > claimed + MOST_UNPUBLISHED.0) {
+        if self.files.run.claimed.is_some_and(|claimed| clock() > claimed + MOST_UNPUBLISHED.0) {
             self.store_and_publish_writes();
         }
     }
@@ -542,7 +536,7 @@ impl Session<'_> {
     /// A file server stamps a file when it gets the bytes. If their claim had ended by then, a rank that has locked
     /// another part would take that stamp for an outsider's (`lock_gaps`).
     pub(super) fn store_and_publish_writes(&mut self) {
-        if self.outside.files.run.claimed.is_some() && !self.locked_files().is_empty() {
+        if self.files.run.claimed.is_some() && !self.locked_files().is_empty() {
             self.written_files().into_iter().for_each(|fd| self.sync_run(fd));
         }
         self.publish_writes();
@@ -552,10 +546,7 @@ impl Session<'_> {
     /// it is past its predecessor, and a capture makes those writes, so that a job that stops there has them.
     pub(super) fn end_doubt_if_ahead(&mut self) {
         // The next leg will not have the notes of this one.
-        if self.outside.files.run.is_in_doubt
-            && !self.recorder.is_replaying_receipts()
-            && self.read_overwrites()
-        {
+        if self.files.run.is_in_doubt && !self.recorder.is_replaying_receipts() && self.read_overwrites() {
             self.last_overwrite();
         }
         if self.is_ahead_of_files() {
@@ -565,22 +556,22 @@ impl Session<'_> {
                 self.attach();
             }
         }
-        if !self.outside.files.run.is_in_doubt {
+        if !self.files.run.is_in_doubt {
             return;
         }
         for fd in self.written_files() {
-            let (key, written) = (self.key_of(fd), self.outside.files.table[fd].written.as_ref());
+            let (key, written) = (self.key_of(fd), self.files.table[fd].written.as_ref());
             let Some(start) = written.and_then(|it| Some(it.extension.as_ref()?.start)) else { continue };
             let is_alone = self.is_left_alone(
                 &[Claim { key, range: start..u64::MAX, action: Action::Write }],
                 self.since_for(fd),
             );
-            self.outside.files.table[fd].written.get_or_insert_default().has_company = !is_alone;
+            self.files.table[fd].written.get_or_insert_default().has_company = !is_alone;
         }
     }
 
     fn is_ahead_of_files(&mut self) -> bool {
-        let run = &self.outside.files.run;
+        let run = &self.files.run;
         let Some(since) = run.since.filter(|_| run.is_in_doubt) else { return false };
         if run.trails_predecessor() || self.recorder.is_replaying_receipts() {
             return false;
@@ -594,7 +585,7 @@ impl Session<'_> {
                 continue;
             }
             // Another rank has made it longer, or else the predecessor has got further.
-            let (written, key) = (self.outside.files.table[fd].written.as_ref(), self.key_of(fd));
+            let (written, key) = (self.files.table[fd].written.as_ref(), self.key_of(fd));
             let is_missing = written.and_then(|it| it.held().next_back()).is_some_and(|(start, own)| {
                 let mut held = vec![0; own.len()];
                 file.as_ref().is_some_and(|file| rustix::io::pread(file, &mut held[..], start).is_ok())
@@ -614,7 +605,7 @@ impl Session<'_> {
 
     /// If the run has extended a file: that, opened for reading, its size if it can be found, and how far the run has got.
     fn extended_file(&self, fd: RawFd) -> Option<(Option<OwnedFd>, Option<u64>, u64)> {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let end = file.written.as_ref()?.extension.as_ref()?.end;
         let found = file.found.at.find(Duration::ZERO);
         let size = found.as_ref().and_then(|found| true_size(found.as_fd()).ok());
@@ -625,26 +616,25 @@ impl Session<'_> {
 
     /// Replay has ended within a run.
     pub(super) fn finish_writes(&mut self) {
-        let run = &mut self.outside.files.run;
+        let run = &mut self.files.run;
         let Some(since) = run.since.filter(|_| std::mem::take(&mut run.is_in_doubt)) else { return };
         self.last_overwrite();
         let written = self.written_files();
-        if let (true, [fd, ..]) = (self.outside.files.run.trails_predecessor(), &written[..]) {
+        if let (true, [fd, ..]) = (self.files.run.trails_predecessor(), &written[..]) {
             self.halt_for_other_bytes(*fd);
         }
         written.iter().for_each(|&fd| self.require(fd));
         // Until then, an earlier incarnation may still be writing.
         self.recorder.await_lease();
         let surplus = written.iter().filter_map(|&fd| {
-            let (key, range) = (self.outside.files.table[fd].found.at.key(), self.surplus(fd)?);
+            let (key, range) = (self.files.table[fd].found.at.key(), self.surplus(fd)?);
             let claim = Claim { key, range, action: Action::Write };
             self.may_have_changed(&claim, since).then_some((fd, claim))
         });
         let surplus: Vec<_> = surplus.collect();
         self.choose_subject();
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
-        let spans =
-            Vec::from_iter(written.iter().map(|&fd| self.outside.files.table[fd].written.as_ref()?.span()));
+        let spans = Vec::from_iter(written.iter().map(|&fd| self.files.table[fd].written.as_ref()?.span()));
         let in_flight = self.note_write_in_flight();
         written
             .iter()
@@ -652,7 +642,7 @@ impl Session<'_> {
             .for_each(|&fd| self.doubt_writes(fd, self.since_for(fd)));
         let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
-            let file = &self.outside.files.table[*fd];
+            let file = &self.files.table[*fd];
             let (key, doing) = (file.found.at.key(), format!("writing {}", file.name()));
             let claim = |(_, start, bytes): &(u64, u64, Vec<u8>)| Claim {
                 key,
@@ -666,13 +656,13 @@ impl Session<'_> {
                 self.halt_for_rival(&doing, rival.rank);
             }
             let range = claims[0].range.start..claims[claims.len() - 1].range.end;
-            let name = self.outside.files.table[*fd].found.at.path.clone();
+            let name = self.files.table[*fd].found.at.path.clone();
             if !in_flight.contains(fd) {
                 self.note_remade(vec![Claim { key, range, action: Action::Write }], name);
             }
         }
         for (fd, claim) in surplus {
-            let file = &self.outside.files.table[fd];
+            let file = &self.files.table[fd];
             let (is_shared, doing) = (file.found.at.host.is_none(), format!("writing {}", file.name()));
             if self.rivals(&[claim], self.since_for(fd), is_shared, &doing).is_empty() {
                 self.halt_for_other_bytes(fd);
@@ -690,9 +680,9 @@ impl Session<'_> {
                 .into_iter()
                 .for_each(|span| self.watch_remade(*fd, span, self.since_for(*fd)));
         }
-        self.outside.files.run.claimed = Some(clock());
+        self.files.run.claimed = Some(clock());
         self.publish_writes();
-        self.outside.files.run.note_made();
+        self.files.run.note_made();
     }
 
     /// Returns the files that a predecessor may yet write to, which are now watched for that.
@@ -700,15 +690,15 @@ impl Session<'_> {
         let mut writes = self.last_writes_to_nfs();
         let senders = self.in_job_directory(|log| log.unended(log.incarnation)).len();
         // Each write before the latest digest had returned. But a predecessor that was in doubt itself may be making any again.
-        let first = if senders > 1 { 0 } else { self.outside.files.run.overwrites.latest[0] };
+        let first = if senders > 1 { 0 } else { self.files.run.overwrites.latest[0] };
         for fd in self.written_files().into_iter().filter(|&fd| !self.is_uncached(fd)) {
-            let written = self.outside.files.table[fd].written.iter();
+            let written = self.files.table[fd].written.iter();
             writes.extend(
                 written.flat_map(|it| it.stretches_from(first)).map(|(start, bytes)| (fd, start, bytes)),
             );
         }
         let watched = writes.into_iter().filter_map(|(fd, start, bytes)| {
-            let at = self.outside.files.table[fd].found.at.clone();
+            let at = self.files.table[fd].found.at.clone();
             let claim =
                 Claim { key: at.key(), range: start..start + bytes.len() as u64, action: Action::Write };
             self.note_call_in_flight(&at, &claim, effects::State::Bytes(start, bytes)).then_some(fd)
@@ -719,9 +709,8 @@ impl Session<'_> {
     /// There each write has arrived before the next is sent. So only the first that is missing, or the one before it, can be on its way.
     fn last_writes_to_nfs(&mut self) -> Vec<(RawFd, u64, Vec<u8>)> {
         let mut last = [None, None];
-        for (fd, range) in std::mem::take(&mut self.outside.files.run.unanswered) {
-            let held =
-                self.outside.files.table[fd].written.as_ref().and_then(|it| it.held_back.get(&range.start));
+        for (fd, range) in std::mem::take(&mut self.files.run.unanswered) {
+            let held = self.files.table[fd].written.as_ref().and_then(|it| it.held_back.get(&range.start));
             let Some((_, bytes)) = held.filter(|_| self.is_uncached(fd)) else { continue };
             let state = effects::State::Bytes(range.start, bytes.clone());
             let is_there = effects::Effect::new(state.clone(), false).look(borrow(fd)).as_ref() == Ok(&state);
@@ -734,7 +723,7 @@ impl Session<'_> {
     }
 
     fn surplus(&mut self, fd: RawFd) -> Option<Range<u64>> {
-        let files = &self.outside.files;
+        let files = &self.files;
         let written = files.table[fd].written.as_ref().filter(|it| it.extension.is_some())?;
         // The claims that would explain it have stayed in the last leg.
         if written.is_unexplained {
@@ -747,7 +736,7 @@ impl Session<'_> {
 
     /// Of the writes that were held back, the parts that the file does not have, each with its position and offset.
     fn missing_writes(&mut self, fd: RawFd) -> Vec<(u64, u64, Vec<u8>)> {
-        let written = self.outside.files.table[fd].written.get_or_insert_default();
+        let written = self.files.table[fd].written.get_or_insert_default();
         written.has_forgotten = true;
         let file = reopen(fd, OFlags::RDONLY).and_then(|file| refresh(&file).map(|_| file));
         let missing =
@@ -770,7 +759,7 @@ impl Session<'_> {
         at: Option<u64>,
         appends: Option<bool>,
     ) -> Returned {
-        let found = &self.outside.files.table[fd].found;
+        let found = &self.files.table[fd].found;
         let start = at.unwrap_or(found.offset);
         let is_append = appends.unwrap_or(found.flags & libc::O_APPEND != 0);
         let range = if is_append { 0..u64::MAX } else { start..start + bytes.len() as u64 };
@@ -790,7 +779,7 @@ impl Session<'_> {
     }
 
     fn write_again(&mut self, fd: RawFd, mut start: u64, mut rest: &[u8]) {
-        let file = &self.outside.files.table[fd];
+        let file = &self.files.table[fd];
         let (appends, name) = ((file.found.flags & libc::O_APPEND != 0).then_some(false), file.name());
         while !rest.is_empty() {
             self.await_lease_to_write(fd, start..start + rest.len() as u64);
@@ -806,7 +795,7 @@ impl Session<'_> {
     /// Live: a failed sync may have dropped any write since the last one that succeeded, and a second would not say so.
     /// Nor would reading, which a cache may answer. So they are all made again, by the rule for a successor's.
     pub(super) fn store_again(&mut self, fd: RawFd, errno: Errno) {
-        let (files, may_change_unasked) = (&self.outside.files, self.outside.may_change_unasked());
+        let (files, may_change_unasked) = (&self.files, self.files.may_change_unasked(self.helpers));
         let file = &files.table[fd];
         let is_held = !may_change_unasked && !file.written.as_ref().is_some_and(|it| it.has_forgotten);
         if !self.is_outage_of(fd, errno) || !is_held {
@@ -827,7 +816,7 @@ impl Session<'_> {
             action: Action::Write,
         }));
         // Others that met the same outage must not wait for this rank, as it will for them.
-        if self.outside.files.run.claimed.is_some() {
+        if self.files.run.claimed.is_some() {
             self.claim(Stage::Doubted, self.unpublished_claims(), None);
         }
         self.wait_out(&format!("store what it wrote to {name}"), |session| {
@@ -840,7 +829,7 @@ impl Session<'_> {
             }
             for (_, range) in &writes {
                 session.await_lease_to_write(fd, range.clone());
-                let held = &session.outside.files.table[fd].written.get_or_insert_default().held_back;
+                let held = &session.files.table[fd].written.get_or_insert_default().held_back;
                 let bytes = held[&range.start].1.clone();
                 match session.write_leased(fd, &bytes, Some(range.start), appends) {
                     error @ ..0 => return Err(Errno::from_raw_os_error(-error as i32)),
@@ -855,7 +844,7 @@ impl Session<'_> {
 
     /// Live: a sync of `fd` has succeeded.
     pub(super) fn note_stored(&mut self, fd: RawFd) {
-        let files = &mut self.outside.files;
+        let files = &mut self.files;
         if let Some(written) = files.table[fd].written.as_mut().filter(|_| !files.run.is_in_doubt) {
             (written.held_back, written.has_forgotten) = Default::default();
         }
@@ -873,7 +862,7 @@ impl Session<'_> {
             return result;
         };
         let mut failed = errno;
-        self.wait_out(&format!("write {}", self.outside.files.table[fd].name()), |session| {
+        self.wait_out(&format!("write {}", self.files.table[fd].name()), |session| {
             session.store_again(fd, failed);
             session.claim_for_writing(fd, range.clone());
             session.await_lease_to_write(fd, range.clone());
@@ -883,31 +872,38 @@ impl Session<'_> {
     }
 
     pub(crate) fn settle(&mut self) {
-        if self.outside.files.run.since.is_none() {
+        if self.files.run.since.is_none() {
             return;
         }
-        let (digest, written) = (self.outside.files.run.digest, self.written_files());
+        let (digest, written) = (self.files.run.digest, self.written_files());
         let recorded = self.remember(Question::about(libc::SYS_sync, 0), |session| {
             written.iter().for_each(|&fd| session.sync_run(fd));
             // A file server stamps a file when it gets the bytes, and the log's stamp must follow that for `locks`.
-            if session.outside.files.run.claimed.is_none() && !session.locked_files().is_empty() {
+            if session.files.run.claimed.is_none() && !session.locked_files().is_empty() {
                 session.claim(Stage::Ended, Vec::new(), None);
             }
             session.publish_writes();
             digest
         });
         if recorded != digest {
-            let names: Vec<_> = written.iter().map(|&fd| self.outside.files.table[fd].name()).collect();
+            let names: Vec<_> = written.iter().map(|&fd| self.files.table[fd].name()).collect();
             self.diverge(&format!("what it wrote to {} differs from the first time", names.join(" or ")));
         }
-        let run = &mut self.outside.files.run;
+        let run = &mut self.files.run;
         *run = Run { made_here: run.made_here, ..Run::default() };
         for &fd in &written {
             self.put_off_sync(fd);
-            self.outside.files.table[fd].written = None;
+            self.files.table[fd].written = None;
         }
-        self.stamp_copies(written.iter().map(|&fd| self.outside.files.table[fd].found.at.clone()).collect());
-        self.outside.undo_recorder.iter_mut().for_each(regrow_undo::UndoRecorder::pause);
+        self.stamp_copies(written.iter().map(|&fd| self.files.table[fd].found.at.clone()).collect());
+        self.files.undo_recorder.iter_mut().for_each(regrow_undo::UndoRecorder::pause);
+    }
+
+    /// `bytes` are being printed to what was the pipe to `tee`.
+    pub(crate) fn write_logs(&mut self, bytes: &[u8]) {
+        for log in self.files.logs.clone() {
+            self.write_for_program(log, bytes);
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //! It gets the address of this computer's name instead, and reaches that socket by either.
 
 use super::home;
-use crate::reentry;
+use crate::upcalls;
 use regrow_sys::masks::without_signals;
 use regrow_sys::{Returned, Syscall, borrow, failure};
 use rustix::net::SocketAddrAny;
@@ -42,7 +42,7 @@ pub fn reach(call: Syscall, argument: usize) -> Option<Returned> {
     let asked = HAS_BOUND.load(Relaxed).then(|| address(call, argument))??;
     let pair = without_signals(|| BOUND.lock().ok()?.iter().find(|pair| pair[0] == asked).copied())?;
     let got = SocketAddrAny::from(pair[1]);
-    Some(reentry::make(call.with(argument, got.as_ptr() as usize)))
+    Some(upcalls::make(call.with(argument, got.as_ptr() as usize)))
 }
 
 fn address(call: Syscall, argument: usize) -> Option<SocketAddr> {

@@ -4,7 +4,7 @@
 
 use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
-use crate::reentry;
+use crate::upcalls;
 use libc::*;
 use regrow_shm::FirstIds;
 use regrow_sys::limits::lift_limits;
@@ -59,7 +59,7 @@ fn translate(call: Syscall) -> Option<Returned> {
     }
     let make = |call| {
         IS_TRANSLATED.set(true);
-        let result = reentry::make(call);
+        let result = upcalls::make(call);
         IS_TRANSLATED.set(false);
         Some(result)
     };

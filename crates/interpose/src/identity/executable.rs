@@ -1,7 +1,7 @@
 //! `/proc/self/exe` has the program's own bytes, though the kept copy that runs names another loader.
 
 use crate::code;
-use crate::reentry;
+use crate::upcalls;
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_NOFOLLOW, O_PATH};
 use regrow_code::Alteration;
 use regrow_sys::limits::lift_limits;
@@ -57,7 +57,7 @@ pub fn examine(call: Syscall) -> Option<Returned> {
         _ => return None,
     };
     (path_of(call.int(0)) == [b"/memfd:", super::home::COPY_OF, b"exe (deleted)"].concat()).then(|| {
-        reentry::make(by_path.with(0, libc::AT_FDCWD as usize).with(1, c"/proc/self/exe".as_ptr() as usize))
+        upcalls::make(by_path.with(0, libc::AT_FDCWD as usize).with(1, c"/proc/self/exe".as_ptr() as usize))
     })
 }
 

@@ -1,7 +1,7 @@
 //! The rank, its script and its commands see the name and the size of the rank's first computer.
 
-use crate::Session;
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_PATH, O_RDONLY};
 use regrow_shm::{HOME_FILES, Home};
 use regrow_snapshot::affinity::{Cpus, present};

@@ -1,6 +1,7 @@
 //! The list from `getifaddrs` has a receipt. The C library asks for it through a socket, which has none.
 
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
 use libc::{AF_INET, AF_INET6, ifaddrs, sockaddr};
 use regrow_sys::{buffer, role};
@@ -28,12 +29,11 @@ unsafe extern "C" fn getifaddrs(list: *mut *mut ifaddrs) -> i32 {
     unsafe {
         let hidden = regrow_snapshot::owners::hidden_definition(c"getifaddrs", &HIDDEN);
         let result = threads::lookups::with(true, || std::mem::transmute::<usize, Call>(hidden)(list));
-        let remember =
-            |it: &mut crate::Session| it.remember(Question::about(libc::SYS_socket, 0), |_| read(*list));
+        let remember = |it: &mut Session| it.remember(Question::about(libc::SYS_socket, 0), |_| read(*list));
         if result == 0
             && role::is_rank()
             && threads::is_recorded_thread()
-            && let Some(recorded) = threads::enter(Patience::Endless, remember).and_then(|all| build(&all))
+            && let Some(recorded) = Session::enter(Patience::Endless, remember).and_then(|all| build(&all))
         {
             libc::freeifaddrs(list.replace(recorded));
         }

@@ -36,7 +36,8 @@ pub use crate::ids::*;
 pub use commands::watch;
 pub use procfs::{disguise_status, in_own_proc, real_path};
 
-use crate::Session;
+use crate::processes::Session;
+use crate::session::Layer;
 use regrow_sys::process::arguments_with_ids;
 use regrow_sys::{Returned, Syscall};
 use std::sync::atomic::Ordering::Relaxed;
@@ -44,7 +45,7 @@ use std::sync::atomic::Ordering::Relaxed;
 impl Session<'_> {
     /// Call as the process becomes the rank.
     pub(crate) fn learn_identity(&mut self) {
-        self.learn_ids();
+        self.files().learn_ids();
         self.learn_home();
         tell_commands();
     }

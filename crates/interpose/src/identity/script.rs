@@ -2,7 +2,7 @@
 
 use super::procfs::id_in;
 use crate::ids::{FIRST, RESTORED};
-use crate::reentry;
+use crate::upcalls;
 use regrow_sys::process::arguments_with_ids;
 use regrow_sys::process::real_pid;
 use regrow_sys::{Returned, Syscall};
@@ -32,9 +32,9 @@ pub fn id_of(call: Syscall) -> Option<i32> {
 pub fn make_with_id(call: Syscall, first: i32, real: i32) -> Option<Returned> {
     let Some(place) = call.place() else {
         let at = arguments_with_ids(call).find(|&at| call.int(at) == first)?;
-        return Some(reentry::make(call.with(at, real as usize)));
+        return Some(upcalls::make(call.with(at, real as usize)));
     };
     let (_, rest) = id_in(call.path(place.argument), b"/proc/").filter(|it| it.0 == first)?;
     let path = [format!("/proc/{real}").as_bytes(), rest, b"\0"].concat();
-    Some(reentry::make(call.with(place.argument, path.as_ptr() as usize)))
+    Some(upcalls::make(call.with(place.argument, path.as_ptr() as usize)))
 }

@@ -2,7 +2,8 @@
 
 use crate::files;
 use crate::files::turns::{self, Step};
-use crate::session::Question;
+use crate::session::Session;
+use crate::session::{Layer, Question};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_sys::{Returned, Syscall, buffer};
@@ -24,7 +25,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         // SAFETY: it would use this buffer.
         let given = || unsafe { buffer(call.args[argument], len) };
         let mut answer = Some(given().to_vec()).filter(|it| !it.is_empty())?;
-        let result = turns::enter_for(Step::Call, Patience::Brief, |session| {
+        let result = Session::enter_for(Step::Call, Patience::Brief, |session| {
             session.remember_filling(Question::about(call.number, 0), &mut answer, |_, answer| {
                 (call.with(argument, answer.as_mut_ptr() as usize).execute(), len)
             })
@@ -34,9 +35,9 @@ pub fn answer(call: Syscall) -> Option<Returned> {
     }
     files::in_pieces(call.args[1], files::MOST_RECORDED, |done, len| {
         let piece = call.with(0, call.args[0] + done).with(1, len);
-        let observe = |session: &mut crate::Session| session.observe_counted(piece, 0);
+        let observe = |session: &mut Session| session.observe_counted(piece, 0);
         match threads::is_recorded_thread() {
-            true => turns::enter_for(Step::Call, Patience::Brief, observe),
+            true => Session::enter_for(Step::Call, Patience::Brief, observe),
             false => turns::enter(turns::Ask::Randomness, observe),
         }
     })

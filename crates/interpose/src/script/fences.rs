@@ -5,11 +5,11 @@
 //! directory is only a copy, and an incarnation that has been replaced can save none. The file has the words.
 
 use super::{board, halt};
-use crate::Session;
 use crate::fence::{self, Fence};
 use crate::files::trail;
 use crate::outage::patiently;
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use libc::*;
 use regrow_sys::Syscall;
 use regrow_sys::limits::lift_limits;
@@ -119,7 +119,7 @@ impl Session<'_> {
     /// follows starts afresh, under the rule for scripts.
     pub(crate) fn become_script(&mut self) {
         // A predecessor that had changed anything since would have left its fence.
-        if self.intend(Question::about(SYS_clone, 3), |_| ()).in_doubt {
+        if self.files().intend(Question::about(SYS_clone, 3), |_| ()).in_doubt {
             if self.recorder.peek().is_some() {
                 self.recorder.halt(
                     "it failed before its first checkpoint, within MPI_Init, and had started another program before that. \
@@ -127,7 +127,7 @@ impl Session<'_> {
                         .into(),
                 );
             }
-            drop(self.go_live());
+            drop(self.files().go_live());
         }
         if !board().has_script() {
             self.recorder.await_lease();

@@ -5,9 +5,10 @@
 //! Meanwhile `kill -0` succeeds, and any other question about the id halts the job. A listing of `/proc` would lack the
 //! script, and a rank that has moved would ask the wrong computer, so those leave a doubt.
 
-use crate::Session;
 use crate::files::{Log, this_host};
 use crate::outage::patiently;
+use crate::processes::Session;
+use crate::session::Layer;
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
@@ -34,19 +35,21 @@ impl Session<'_> {
     }
 
     pub(super) fn keep_ids(&mut self, names: &[Vec<u8>]) {
-        names.iter().for_each(|name| drop(self.in_job_directory(|log| log.open(name, OFlags::empty()))));
+        names
+            .iter()
+            .for_each(|name| drop(self.files().in_job_directory(|log| log.open(name, OFlags::empty()))));
     }
 
     /// The last lines are about to run again. Says whether the script has been taken to have ended.
     pub(super) fn revive_ids(&mut self, names: &[Vec<u8>]) -> bool {
         self.keep_ids(names);
-        names.iter().any(|name| self.in_job_directory(|log| log.read(&missed(name), 0)).is_some())
+        names.iter().any(|name| self.files().in_job_directory(|log| log.read(&missed(name), 0)).is_some())
     }
 
     /// These processes are alive, and about to go on.
     pub(super) fn forget_ids(&mut self, names: &[Vec<u8>]) {
         for name in names {
-            self.in_job_directory(|log| match rustix::fs::unlink(log.path(name)) {
+            self.files().in_job_directory(|log| match rustix::fs::unlink(log.path(name)) {
                 Err(rustix::io::Errno::NOENT) => Ok(()),
                 removed => removed,
             });

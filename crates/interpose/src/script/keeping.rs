@@ -8,11 +8,11 @@ use super::image::{self, REFUSAL};
 use super::sharing::{Command, Named, are_distinct, argument, descriptors, outlets, pipe_at};
 use super::waiting::{CROWDED, IMAGE, OUTDATED, digest};
 use super::{board, nameless};
-use crate::Session;
 use crate::family;
 use crate::fence::{self, Fence};
 use crate::files::Found;
-use crate::session::Question;
+use crate::processes::Session;
+use crate::session::{Layer, Question};
 use regrow_shm::fd;
 use regrow_sys::limits::lift_limits;
 use regrow_sys::process::{real_pid, sleep};
@@ -187,43 +187,43 @@ fn image_of(pid: u32, siblings: &mut Vec<u32>, grace: u32) -> Result<(Vec<u8>, S
 impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt.
     pub(crate) fn keep_script(&mut self) {
-        if matches!(self.outside.script, Script::Running) {
+        if matches!(self.processes.script, Script::Running) {
             self.note_line();
             self.keep_ancestors();
         }
-        if matches!(self.outside.script, Script::Kept(Ok(_))) && fence::is_raised(Fence::Trap) {
+        if matches!(self.processes.script, Script::Kept(Ok(_))) && fence::is_raised(Fence::Trap) {
             self.keep_ancestors_again();
         }
         self.look_for_detached();
-        if !matches!(self.outside.script, Script::Kept(Err(_))) {
+        if !matches!(self.processes.script, Script::Kept(Err(_))) {
             self.keep_companions();
         }
         self.follow_offsets();
-        self.outside.script.doubt_missed_alarm();
-        if let Script::Kept(Ok(images)) = &mut self.outside.script {
+        self.processes.script.doubt_missed_alarm();
+        if let Script::Kept(Ok(images)) = &mut self.processes.script {
             images.named.iter_mut().for_each(Named::keep_if_deleted);
         }
-        if let Script::Kept(Ok(images)) | Script::Lost(images) = &mut self.outside.script {
+        if let Script::Kept(Ok(images)) | Script::Lost(images) = &mut self.processes.script {
             images.gone = images.named.iter_mut().find_map(Named::look_for_loss);
         }
     }
 
     /// A script that has been lost has only the spares, which its companions may still move.
     fn follow_offsets(&mut self) {
-        let (rank, outside) = (real_pid() as u32, &mut *self.outside);
-        let (named, ancestors) = match &mut outside.script {
+        let (rank, processes) = (real_pid() as u32, &mut *self.processes);
+        let (named, ancestors) = match &mut processes.script {
             Script::Kept(Ok(images)) if !fence::is_raised(Fence::Trap) => {
                 (&mut images.named, family::ancestors(rank))
             }
             Script::Lost(images) => (&mut images.named, Vec::new()),
             _ => return,
         };
-        let is_left_out = |&pid: &u32| !outside.companions.has(pid);
-        let left_out = if outside.detached.is_some() { family::beside(true) } else { Vec::new() };
+        let is_left_out = |&pid: &u32| !processes.companions.has(pid);
+        let left_out = if processes.detached.is_some() { family::beside(true) } else { Vec::new() };
         let left_out = Vec::from_iter(left_out.into_iter().filter(is_left_out));
         for named in named {
             let holder @ (place, fd) = named.holders[0];
-            let spare = outside.companions.spares().iter().find(|it| it.1.contains(&holder));
+            let spare = processes.companions.spares().iter().find(|it| it.1.contains(&holder));
             if let Some(at) = spare.map(|it| (rank, it.0)).or(ancestors.get(place).map(|&pid| (pid, fd))) {
                 let shares =
                     |&pid: &u32| descriptors(pid).any(|fd| are_distinct(at, (pid, fd)) == Some(false));
@@ -233,15 +233,15 @@ impl Session<'_> {
     }
 
     fn look_for_detached(&mut self) {
-        let had_detached = self.outside.detached.is_some();
-        let is_hopeless = matches!(self.outside.script, Script::Kept(Err(_)));
+        let had_detached = self.processes.detached.is_some();
+        let is_hopeless = matches!(self.processes.script, Script::Kept(Err(_)));
         if is_hopeless || !had_detached && !board().awaits_checkpoint() {
             return;
         }
-        self.outside.detached = family::beside(!self.outside.children.may_be_running())
+        self.processes.detached = family::beside(!self.processes.children.may_be_running())
             .first()
             .map(|&pid| format!("it has left `{}` running beside the rank", procfs::name(pid)));
-        if had_detached && self.outside.detached.is_none() {
+        if had_detached && self.processes.detached.is_none() {
             crate::files::sync_for_others();
         }
     }
@@ -249,16 +249,16 @@ impl Session<'_> {
     /// One has gone on from its wait. This capture does not wait for it to come back, since it may never do so.
     fn keep_ancestors_again(&mut self) {
         let ancestors = family::ancestors(real_pid() as u32);
-        let Script::Kept(Ok(Images { children, .. })) = &self.outside.script else { return };
+        let Script::Kept(Ok(Images { children, .. })) = &self.processes.script else { return };
         // A shell that waits for a command of its trap has another child than before.
         let is_back = |(&pid, before)| {
             has_left(pid, IMAGE).is_some() || has_left(pid, CROWDED).as_ref() == Some(before)
         };
-        if ancestors.iter().zip(children).all(is_back) && self.forget_script_files() {
+        if ancestors.iter().zip(children).all(is_back) && self.files().forget_script_files() {
             self.keep_ancestors();
-        } else if let Script::Kept(Ok(images)) = &mut self.outside.script {
+        } else if let Script::Kept(Ok(images)) = &mut self.processes.script {
             images.is_outdated = true;
-            self.warn_once("outdated script", || {
+            self.files().warn_once("outdated script", || {
                 format!(
                     "{MOVED_ON}. The job will halt if this rank fails before the script simply waits again"
                 )
@@ -276,14 +276,14 @@ impl Session<'_> {
             _ => true,
         };
         let is_waiting = |&pid: &u32| has_left(pid, IMAGE).or_else(|| has_left(pid, CROWDED)).is_some();
-        if !is_current(&self.outside.script)
+        if !is_current(&self.processes.script)
             && ancestors.iter().all(is_waiting)
             && !fence::is_raised(Fence::Trap)
-            && self.forget_script_files()
+            && self.files().forget_script_files()
         {
             self.keep_ancestors();
         }
-        is_current(&self.outside.script)
+        is_current(&self.processes.script)
     }
 
     fn keep_ancestors(&mut self) {
@@ -291,7 +291,7 @@ impl Session<'_> {
         let ancestors = family::ancestors(real_pid() as u32);
         // What the program has yet to read of `cat input | ./model` can be kept once it is all in the pipe.
         let mut grace = 0;
-        for fd in self.inherited_descriptors() {
+        for fd in self.files().inherited_descriptors() {
             if rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::WRONLY)) {
                 let _ = rustix::pipe::fcntl_setpipe_size(borrow(fd), PIPE_CAPACITY);
                 grace = pipe_at((real_pid() as u32, fd)).map_or(grace, |_| FOR_WRITERS);
@@ -326,28 +326,33 @@ impl Session<'_> {
                  rank fails"
             ));
         }
-        if let Some(name) = self.file_locked_by_script() {
+        if let Some(name) = self.files().file_locked_by_script() {
             self.recorder.warn(format!(
                 "is started by a script that has a lock on {name}, which the program has not inherited. The job \
                  will halt if this rank fails"
             ));
         }
-        self.record_all_locks();
+        self.files().record_all_locks();
         IS_AWAITED.store(images.is_ok(), Relaxed);
-        self.outside.script = Script::Kept(images);
+        self.processes.script = Script::Kept(images);
     }
 
     /// This process has just been restored.
     pub fn lose_script(&mut self) {
         super::fences::require_none();
-        if self.outside.script.has_lost_pipe(&self.outside.companions) {
-            self.outside.script = Script::Kept(Err(LOST_PIPE.into()));
+        if self.processes.script.has_lost_pipe(&self.processes.companions) {
+            self.processes.script = Script::Kept(Err(LOST_PIPE.into()));
         }
-        let is_hopeless = matches!(self.outside.script, Script::Kept(Err(_)));
+        let is_hopeless = matches!(self.processes.script, Script::Kept(Err(_)));
         let has_companions = !is_hopeless && self.revive_companions();
         self.go_on_without_background(has_companions);
-        let script = std::mem::take(&mut self.outside.script);
-        self.outside.script = match self.outside.detached.take().map_or(script, |it| Script::Kept(Err(it))) {
+        let script = std::mem::take(&mut self.processes.script);
+        self.processes.script = match self
+            .processes
+            .detached
+            .take()
+            .map_or(script, |it| Script::Kept(Err(it)))
+        {
             Script::Kept(Ok(images)) => Script::Lost(images),
             Script::Kept(Err(reason)) => self.recorder.halt(format!(
                 "the script that started it cannot be brought back, so its remaining lines would never run: \
@@ -356,11 +361,11 @@ impl Session<'_> {
             other => other,
         };
         // The next capture must look for them.
-        self.outside.detached = has_companions.then(String::new);
-        if let Script::Lost(images) = &mut self.outside.script
+        self.processes.detached = has_companions.then(String::new);
+        if let Script::Lost(images) = &mut self.processes.script
             && std::mem::take(&mut images.is_outdated)
         {
-            match self.outside.files.comes_from_archive() {
+            match self.files.comes_from_archive() {
                 true => crate::doubt::note(
                     "was resumed with an earlier state of its script, which had since acted on a signal or beside the \
                      program, and may lose or repeat that",
@@ -369,17 +374,17 @@ impl Session<'_> {
             }
         }
         // Every resume would halt again.
-        if let Some(name) = self.file_locked_by_script().filter(|_| self.outside.files.comes_from_archive()) {
+        if let Some(name) = self.files().file_locked_by_script().filter(|_| self.files.comes_from_archive()) {
             crate::files::doubt_lock(&name);
-        } else if let Some(name) = self.file_locked_by_script() {
+        } else if let Some(name) = self.files().file_locked_by_script() {
             self.recorder.halt(format!(
                 "it failed while its script alone had a lock on {name}, which any process may have taken since. Let \
                  the program inherit that lock"
             ));
         }
         // The new leg has a directory of its own, and other scripts may still have these ids.
-        if let Script::Lost(images) = &mut self.outside.script
-            && self.outside.files.comes_from_archive()
+        if let Script::Lost(images) = &mut self.processes.script
+            && self.files.comes_from_archive()
         {
             images.named.iter_mut().for_each(Named::take_up_copy);
             let ids = images.ids.clone();
@@ -388,7 +393,7 @@ impl Session<'_> {
         if HAS_FINALIZED.load(Relaxed) {
             note_finalized();
         }
-        IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
+        IS_LOST.store(matches!(self.processes.script, Script::Lost(_)), Relaxed);
         if is_lost() {
             board().note_script_lost();
         }
@@ -396,18 +401,18 @@ impl Session<'_> {
 
     /// The rank is about to exit. That its script goes on is a change like any other.
     pub(crate) fn leave_to_script(&mut self, code: i32) {
-        if matches!(self.outside.script, Script::None) {
+        if matches!(self.processes.script, Script::None) {
             return;
         }
-        let in_doubt = self.intend(Question::about(libc::SYS_exit_group, 0), |_| ()).in_doubt;
-        self.await_lease_for_others();
-        if let Some(name) = self.file_locked_by_script().filter(|_| in_doubt) {
+        let in_doubt = self.files().intend(Question::about(libc::SYS_exit_group, 0), |_| ()).in_doubt;
+        self.files().await_lease_for_others();
+        if let Some(name) = self.files().file_locked_by_script().filter(|_| in_doubt) {
             self.recorder.halt(format!(
                 "it failed while the lines after the program were running, and they have lost their lock on \
                  {name}. Run those after `regrow run`"
             ));
         } else if in_doubt
-            && let Script::Lost(images) = &self.outside.script
+            && let Script::Lost(images) = &self.processes.script
             && self.revive_ids(&images.ids.clone())
         {
             self.recorder.halt(
@@ -416,16 +421,16 @@ impl Session<'_> {
                     .into(),
             );
         }
-        self.outside.script.doubt_missed_alarm();
+        self.processes.script.doubt_missed_alarm();
         board().note_rank_left();
-        if matches!(self.outside.script, Script::Lost(_))
-            && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
+        if matches!(self.processes.script, Script::Lost(_))
+            && let Script::Lost(images) = std::mem::take(&mut self.processes.script)
         {
             let _lifted = lift_limits();
             let mut opened = Vec::from_iter(images.named.iter().map(|it| self.open_named(it)));
-            self.return_locks_to_script(Some(&mut opened));
+            self.files().return_locks_to_script(Some(&mut opened));
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
-            let Err(errno) = finish(&images, opened, self.outside.companions.spares());
+            let Err(errno) = finish(&images, opened, self.processes.companions.spares());
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
         self.return_to_script();
@@ -433,15 +438,15 @@ impl Session<'_> {
 
     /// Live. The script has not been lost, and is about to go on.
     fn return_to_script(&mut self) {
-        if let Script::Kept(Ok(images)) = &self.outside.script {
+        if let Script::Kept(Ok(images)) = &self.processes.script {
             self.forget_ids(&images.ids.clone());
         }
-        self.return_locks_to_script(None);
+        self.files().return_locks_to_script(None);
     }
 
     /// Live. The rank is about to become another program, which cannot restore a script when it ends.
     pub(crate) fn leave_script_behind(&mut self) {
-        if matches!(self.outside.script, Script::Lost(_)) {
+        if matches!(self.processes.script, Script::Lost(_)) {
             self.recorder.halt(
                 "the script that started it cannot be brought back, because the program calls `exec`. Run that \
                  with `system` instead"

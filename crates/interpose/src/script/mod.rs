@@ -28,8 +28,10 @@ pub use sharing::output_shared_with_rank;
 pub use tee::{doubt_log, log_for, refusal_for_log, take_over_from_tee};
 pub use waiting::{die_with_parent, drops_interrupt, has_image, outdates_image, withdraw_image};
 
+use crate::files::Files;
+use crate::lease;
+use crate::processes::Processes;
 use crate::safeguards::{self, Actor, Checks};
-use crate::{Outside, lease};
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_sys::limits::lift_limits;
@@ -115,14 +117,14 @@ pub fn halt(reason: &str) -> ! {
     halt_by(&board(), reason)
 }
 
-impl Outside {
+impl Processes {
     /// This process is the rank for good, and the children that it starts from now on are recorded.
-    pub fn join(&mut self, is_in_script: bool) {
+    pub fn join(&mut self, files: &mut Files, is_in_script: bool) {
         role::set_in_script(false);
         let Some(board) = Board::inherited() else { return };
         board.set_rank_process(real_pid() as u32);
-        self.files.join();
-        self.has_had_helpers |= is_in_script || board.has_changed_files();
+        files.join();
+        files.has_had_helpers |= is_in_script || board.has_changed_files();
         if board.has_changed_files() {
             crate::files::sync_for_others();
         }

@@ -4,8 +4,9 @@
 //! its own, at a stale offset, where several processes shared one: `exec >log`. So the rank notes each as it does its own,
 //! opens it again once, where it was left, and `regrow __finish` gives that to all who had it.
 
-use crate::Session;
 use crate::files::{Found, Kept, keep_for_script, locks_shown_by};
+use crate::processes::Session;
+use crate::session::Layer;
 use libc::AT_FDCWD;
 use regrow_shm::fd;
 use regrow_sys::paths::show;
@@ -76,7 +77,7 @@ impl Named {
 
     /// The name of a file that the script may write, if that can no longer be found. The rank looks after those that it has too.
     pub(super) fn look_for_loss(&mut self) -> Option<String> {
-        let is_lost = self.own.is_none() && !Session::can_find_for_script(&mut self.found);
+        let is_lost = self.own.is_none() && !crate::session::Session::can_find_for_script(&mut self.found);
         is_lost.then(|| show(&self.found.at.path).into_owned())
     }
 }
@@ -155,10 +156,10 @@ pub fn output_shared_with_rank(pid: u32) -> Option<String> {
 impl Session<'_> {
     /// The ancestors must be waiting.
     pub(super) fn find_named(&mut self, ancestors: &[u32]) -> Result<Vec<Named>, String> {
-        let (own, mut all) = (self.outside.files.placeholders(), Vec::<Named>::new());
+        let (own, mut all) = (self.files.placeholders(), Vec::<Named>::new());
         for (place, &pid) in ancestors.iter().enumerate() {
             let unknown = |what| format!("{what} of `{}` cannot be identified", procfs::name(pid));
-            let found = self.identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
+            let found = self.files().identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
             let found = found.ok_or_else(|| unknown("the working directory"))?;
             all.push(Named::new(found, None, (place, pid, AT_FDCWD)));
             for fd in descriptors(pid) {
@@ -168,10 +169,11 @@ impl Session<'_> {
                     }
                     return Err(unknown("a locked file"));
                 };
-                let found = self.identify_for_script(&format!("/proc/{pid}/fd/{fd}"), flags as i32, offset);
+                let found =
+                    self.files().identify_for_script(&format!("/proc/{pid}/fd/{fd}"), flags as i32, offset);
                 let found = found.ok_or_else(|| unknown("an open file"))?;
                 let own = own.iter().find(|&&own| is_shared_with_rank(own, (pid, fd)));
-                let own = own.map(|&own| self.watch_description(own));
+                let own = own.map(|&own| self.files().watch_description(own));
                 let mut is_known = true;
                 let same = all.iter_mut().find(|Named { found: other, own: others_own, holders, .. }| {
                     let first = (ancestors[holders[0].0], holders[0].1);
@@ -203,7 +205,7 @@ impl Session<'_> {
         });
         for Named { found, own, holders, .. } in &all {
             let holders = holders.iter().map(|&(place, fd)| (place, ancestors[place], fd));
-            self.note_script_file(found, *own, holders);
+            self.files().note_script_file(found, *own, holders);
         }
         Ok(all)
     }
@@ -212,13 +214,13 @@ impl Session<'_> {
     pub(super) fn open_named(&mut self, named: &Named) -> Option<OwnedFd> {
         let mut found = named.found.clone();
         if let Some(own) = named.own {
-            (found.at.path, found.offset) = self.last_known(own);
+            (found.at.path, found.offset) = self.files().last_known(own);
         }
         if let Some(remains) = named.remains.as_ref().filter(|_| named.is_copy) {
             return remains.copy(&found).ok();
         }
         let name = show(&found.at.path).into_owned();
-        match self.open_for_script(found) {
+        match self.files().open_for_script(found) {
             Err(reason) if named.holders[0].1 == AT_FDCWD => self.recorder.halt(format!(
                 "the script that started it had {name} as its working directory, and that cannot be opened \
                  again: {reason}"

@@ -6,12 +6,13 @@
 
 use super::board;
 use super::sharing::descriptors;
-use crate::Session;
 use crate::children::pipes;
 use crate::family;
 use crate::files::replace_descriptor;
-use crate::reentry::make;
-use crate::threads::{self, Patience};
+use crate::processes::Session;
+use crate::session::Layer;
+use crate::threads::Patience;
+use crate::upcalls::make;
 use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write};
 use regrow_shm::{clock, fd};
 use regrow_sys::paths::show;
@@ -167,7 +168,7 @@ pub fn take_over_from_tee() {
             log
         };
         // `tee` too goes on without a file that it cannot open.
-        threads::enter(Patience::Endless, |session| session.outside.logs.extend((log >= 0).then_some(log)));
+        Session::enter(Patience::Endless, |session| session.files.logs.extend((log >= 0).then_some(log)));
     }
 }
 
@@ -216,15 +217,6 @@ pub(super) fn keep_log(call: Syscall, route: impl FnOnce() -> Option<Returned>) 
         make(Syscall { number: SYS_write, args: [LOG as usize, start, printed as usize, 0, 0, 0] });
     }
     Some(printed)
-}
-
-impl Session<'_> {
-    /// `bytes` are being printed to what was the pipe to `tee`.
-    pub(crate) fn write_logs(&mut self, bytes: &[u8]) {
-        for log in self.outside.logs.clone() {
-            self.write_for_program(log, bytes);
-        }
-    }
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use super::coding::Change;
 use super::places::Place;
 use super::readings::Glance;
-use crate::Session;
+use crate::time::Session;
 use regrow_sys::Syscall;
 use serde::{Deserialize, Serialize};
 use std::array::from_fn;
@@ -61,12 +61,12 @@ impl Used {
 impl Session<'_> {
     /// The kernel's figure can be the greater, since it counts the children of a program that ran before `exec`.
     pub(super) fn read_usage_of_children(&mut self) -> Used {
-        let known = self.outside.clocks.shown_of_children.max(self.outside.clocks.reaped);
-        self.outside.clocks.shown_of_children = known;
+        let known = self.clocks.shown_of_children.max(self.clocks.reaped);
+        self.clocks.shown_of_children = known;
         if self.glance(Place::default()) == Glance::Live {
             let used = known.max(Used::in_kernel());
             self.note_change(if used == known { Change::Nothing } else { Change::Children(used) });
         }
-        self.outside.clocks.shown_of_children
+        self.clocks.shown_of_children
     }
 }

@@ -5,8 +5,8 @@
 use super::places::Place;
 use super::readings::Source;
 use super::{if_recorded, timeline, unrecorded};
-use crate::Session;
-use crate::session::Question;
+use crate::session::{Layer, Question};
+use crate::time::Session;
 use regrow_sys::{Returned, Syscall};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;

@@ -27,12 +27,14 @@ pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
 pub use waits::wait_through_checkpoints;
 
+use crate::files::Files;
 use crate::files::trail;
-use crate::files::turns::{self, Step};
+use crate::files::turns::Step;
+use crate::ids;
 use crate::python;
 use crate::session::Question;
+use crate::session::{self, Door, Helpers, Layer, Recorder};
 use crate::threads::{self, Patience};
-use crate::{Session, ids};
 use places::Place;
 use readings::Source;
 use regrow_sys::process::real_pid;
@@ -74,7 +76,7 @@ impl Session<'_> {
     /// Until the rank first moves, its clocks show what its machine's do.
     pub(crate) fn set_clocks(&mut self) {
         // The receipts begin here, and must not build on a reading that had none.
-        self.outside.clocks.coder = coding::Coder::new();
+        self.clocks.coder = coding::Coder::new();
         let uptimes = self.remember(Question::about(libc::SYS_clock_gettime, 0), |_| {
             let clocks = [ClockId::Monotonic, ClockId::MonotonicRaw, ClockId::Boottime];
             let [monotonic, raw, boot] = clocks.map(|clock| {
@@ -132,7 +134,7 @@ fn read_from(place: Place, clock: c_int, grain: Duration) -> Option<Duration> {
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     (role::is_open() && threads::is_recorded_thread())
-        .then(|| turns::enter_for(Step::Reading, Patience::Brief, action))
+        .then(|| Session::enter_for(Step::Reading, Patience::Brief, action))
         .flatten()
 }
 
@@ -317,4 +319,27 @@ pub unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
         *copy = now;
     }
     now
+}
+
+/// One thread's turn with the receipts, as the clocks see it.
+pub struct Session<'a> {
+    pub clocks: &'a mut Clocks,
+    pub files: &'a mut Files,
+    pub helpers: &'a mut dyn Helpers,
+    pub recorder: &'a mut dyn Recorder,
+}
+
+pub static DOOR: OnceLock<Door<Session>> = OnceLock::new();
+
+impl Layer for Session<'_> {
+    type Of<'a> = Session<'a>;
+
+    fn door() -> Option<Door<Self>> {
+        DOOR.get().copied()
+    }
+
+    #[inline]
+    fn files(&mut self) -> session::Session<'_> {
+        session::Session { files: self.files, helpers: self.helpers, recorder: self.recorder }
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::{if_recorded, timespec};
 use crate::ids;
-use crate::session::Question;
+use crate::session::{Layer, Question};
 use regrow_snapshot::revived;
 use regrow_sys::{Returned, Syscall};
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ pub fn read(call: Syscall) -> Returned {
         let (result, thread, time) = session.remember(Question::about(call.number, 1), |_| measure(call));
         let Some(thread) = thread.filter(|_| result == 0) else { return (result, thread, time) };
         // A replay may have taken less time than the run whose readings it was shown.
-        let [added, latest] = session.outside.clocks.of_others.entry(thread).or_default();
+        let [added, latest] = session.clocks.of_others.entry(thread).or_default();
         *latest = (time + *added).max(*latest);
         *added = *latest - time;
         (result, Some(thread), *latest)

@@ -9,7 +9,7 @@
 
 use super::coding::Context;
 use super::readings::Glance;
-use crate::Session;
+use crate::time::Session;
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -136,7 +136,7 @@ impl Session<'_> {
     /// Starts a glance from `place`, and applies what the receipts say up to the one that a predecessor took there.
     pub(super) fn glance_from(&mut self, place: Place) -> Glance {
         let latest = self.recorder.position().0;
-        let places = &mut self.outside.clocks.places;
+        let places = &mut self.clocks.places;
         // Timing decides whether another thread's `MPI_Wtime` comes within a wait of the main one's.
         let is_main = crate::threads::is_recorded_thread();
         let note = Note {
@@ -151,14 +151,14 @@ impl Session<'_> {
         if places.held.take() == Some(latest) {
             if let Some(glance) = self.pass_on_to(place) {
                 return glance;
-            } else if self.outside.clocks.places.role(place) != Role::Apart || note.is_after_wait {
+            } else if self.clocks.places.role(place) != Role::Apart || note.is_after_wait {
                 return self.hold();
             }
         }
         if self.glance_in_order() == Glance::Live {
             return Glance::Live;
         }
-        let (call, clocks) = (self.recorder.position().0, &mut self.outside.clocks);
+        let (call, clocks) = (self.recorder.position().0, &mut self.clocks);
         let is_added = has_threads() && clocks.count.lacks(call);
         if is_added
             || note
@@ -174,20 +174,20 @@ impl Session<'_> {
     }
 
     fn hold(&mut self) -> Glance {
-        self.outside.clocks.places.held = Some(self.recorder.position().0);
+        self.clocks.places.held = Some(self.recorder.position().0);
         Glance::Added
     }
 
     /// Goes on to the record's reading from `place`, or to a live one if the predecessor failed in a wait. `None` if something
     /// else comes first.
     fn pass_on_to(&mut self, place: Place) -> Option<Glance> {
-        let (places, latest) = (&mut self.outside.clocks.places, self.recorder.position().0);
+        let (places, latest) = (&mut self.clocks.places, self.recorder.position().0);
         if places.recorded == place {
             return Some(Glance::Replayed);
         }
         // A reading's role may show only in the note after it.
         let (mut passed, mut found, mut run) = (vec![places.recorded], None, 0);
-        let (mut last, mut coder) = (latest, self.outside.clocks.coder.clone());
+        let (mut last, mut coder) = (latest, self.clocks.coder.clone());
         let is_at_end = self.recorder.peek_at_glances(&mut |call, outcome| {
             last = call;
             let Some((Some(Context::Placed(note)), _)) = coder.decode(&outcome) else {

@@ -5,7 +5,7 @@ use super::coding::{Change, Coder, Context};
 use super::count::Count;
 use super::places::{self, Place, Places};
 use super::{Used, deadlines, teams, timeline, timeval, unrecorded};
-use crate::Session;
+use crate::time::Session;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome};
 use regrow_sys::Syscall;
@@ -134,8 +134,8 @@ impl Session<'_> {
     /// it had the first time, however many there have been in the region.
     pub(super) fn glance_in_order(&mut self) -> Glance {
         let (is_in_region, latest) = (teams::is_in_region(), self.recorder.position().0);
-        if self.outside.clocks.overrun.take() == Some(latest) {
-            self.outside.clocks.overrun = is_in_region.then_some(latest);
+        if self.clocks.overrun.take() == Some(latest) {
+            self.clocks.overrun = is_in_region.then_some(latest);
             return if is_in_region { Glance::Added } else { Glance::Replayed };
         }
         loop {
@@ -143,9 +143,9 @@ impl Session<'_> {
                 None => return Glance::Live,
                 Some(true) if !is_in_region => continue,
                 Some(false) if is_in_region => {
-                    self.outside.clocks.overrun = Some(self.recorder.position().0).filter(|&it| it != latest);
-                    if let Some(source) = self.outside.clocks.count.source {
-                        self.outside.clocks.clocks[source as usize].note_overrun();
+                    self.clocks.overrun = Some(self.recorder.position().0).filter(|&it| it != latest);
+                    if let Some(source) = self.clocks.count.source {
+                        self.clocks.clocks[source as usize].note_overrun();
                     }
                     return Glance::Added;
                 }
@@ -161,24 +161,22 @@ impl Session<'_> {
         match recalled {
             Recalled::Live => None,
             Recalled::Missed => Some(false),
-            Recalled::Found(outcome) => {
-                Some(self.outside.clocks.replay(self.recorder.position().0, &outcome))
-            }
+            Recalled::Found(outcome) => Some(self.clocks.replay(self.recorder.position().0, &outcome)),
         }
     }
 
     /// Applies the readings that replay has left out. Later ones may build on them.
     pub fn check_readings(&mut self) {
         for (call, outcome) in self.recorder.take_skipped_glances() {
-            if !self.outside.clocks.replay(call, &outcome) {
-                self.outside.clocks.count.doubt();
+            if !self.clocks.replay(call, &outcome) {
+                self.clocks.count.doubt();
             }
         }
     }
 
     /// Ends a live glance.
     pub(super) fn note_change(&mut self, change: Change) {
-        let (call, clocks) = (self.recorder.position().0, &mut self.outside.clocks);
+        let (call, clocks) = (self.recorder.position().0, &mut self.clocks);
         let context = if teams::is_in_region() {
             Some(Context::InRegion)
         } else {
@@ -206,20 +204,19 @@ impl Session<'_> {
         zero: Duration,
         grain: Duration,
     ) -> Duration {
-        self.outside.clocks.count.source = None;
+        self.clocks.count.source = None;
         let seen = unrecorded::latest_seen(source);
         let (glance, is_in_region) = (self.glance(place), teams::is_in_region());
         if !is_in_region {
-            self.outside.clocks.count.require_source(source);
+            self.clocks.count.require_source(source);
         }
-        let clock = &mut self.outside.clocks.clocks[source as usize];
+        let clock = &mut self.clocks.clocks[source as usize];
         let has_slept = clock.note_sleeps(deadlines::sleeps());
         let has_left_region = clock.note_region(is_in_region);
         let live_at = (glance == Glance::Live).then(|| nanoseconds(timeline::now(source)));
         if let Some(now) = live_at {
             let usage = (source == Source::Usage).then(usage);
-            let counters =
-                usage.as_ref().map(|it| &it.counters).filter(|&it| *it != self.outside.clocks.counters);
+            let counters = usage.as_ref().map(|it| &it.counters).filter(|&it| *it != self.clocks.counters);
             let advance = clock.decide(Look {
                 now,
                 measured: usage.as_ref().map_or_else(|| measure(source, now), Usage::times),
@@ -237,18 +234,18 @@ impl Session<'_> {
                 (Some(advance), Some(&counters)) => Change::Usage(advance, counters),
             });
         }
-        let clock = &mut self.outside.clocks.clocks[source as usize];
+        let clock = &mut self.clocks.clocks[source as usize];
         if is_in_region && glance != Glance::Live {
             let measured = measure(source, nanoseconds(regrow_snapshot::running_time()));
             clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
             if glance == Glance::Added {
-                self.outside.clocks.count.doubt_region();
+                self.clocks.count.doubt_region();
             }
         } else {
             let before = clock.shown().time;
             clock.show();
             if glance != Glance::Live && clock.shown().time < before {
-                self.outside.clocks.count.doubt_region();
+                self.clocks.count.doubt_region();
             }
         }
         if glance != Glance::Live && !source.is_elapsed_time() {
@@ -256,12 +253,12 @@ impl Session<'_> {
         }
         let mut time = clock.shown().time;
         if source.is_elapsed_time() {
-            time += self.outside.clocks.count.time_in_added(glance == Glance::Added && !is_in_region);
+            time += self.clocks.count.time_in_added(glance == Glance::Added && !is_in_region);
             deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
                 timeline::reach(source, Duration::from_nanos(time));
                 if time + SLACK < seen {
-                    self.outside.clocks.count.doubt_order();
+                    self.clocks.count.doubt_order();
                 }
             }
         }
@@ -271,20 +268,20 @@ impl Session<'_> {
     /// The time in the program and in the kernel.
     fn read_processor_time(&mut self) -> [Duration; 2] {
         let time = self.read_clock(Source::Usage, Duration::ZERO, Duration::ZERO);
-        let system = Duration::from_nanos(self.outside.clocks.clocks[Source::Usage as usize].shown().system);
+        let system = Duration::from_nanos(self.clocks.clocks[Source::Usage as usize].shown().system);
         [time - system, system]
     }
 
     pub(super) fn read_usage(&mut self) -> Usage {
         let [user, system] = self.read_processor_time().map(timeval);
-        Usage { user, system, counters: self.outside.clocks.counters }
+        Usage { user, system, counters: self.clocks.counters }
     }
 
     /// The kernel's `struct tms`.
     pub(super) fn read_times(&mut self) -> [Duration; 4] {
         let [user, system] = self.read_processor_time();
         self.read_usage_of_children();
-        let clocks = &self.outside.clocks;
+        let clocks = &self.clocks;
         let [of_children, system_of_children] = clocks.shown_of_children.max(clocks.reaped).times();
         [user, system, of_children, system_of_children]
     }

@@ -10,9 +10,9 @@ pub mod shared_offsets;
 pub mod times;
 pub mod unsynced;
 
-use crate::Session;
 use crate::loan::Loan;
 use crate::outage::is_outage;
+use crate::session::Session;
 use regrow_shm::Board;
 use regrow_sys::paths::parent;
 use regrow_sys::{Role, Syscall, borrow};
@@ -114,7 +114,7 @@ impl Session<'_> {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
         let kept = self.patiently("keep what a file held at the latest archive", |session| {
-            let kept = with_recorder(&mut session.outside.undo_recorder, &Role::Rank.board(), cut, &keep);
+            let kept = with_recorder(&mut session.files.undo_recorder, &Role::Rank.board(), cut, &keep);
             // Copying a large file, or waiting for the server, may have used the lease up.
             session.recorder.await_lease();
             kept

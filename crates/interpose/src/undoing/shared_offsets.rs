@@ -1,7 +1,7 @@
 //! A rank, its children and its scripts that write through one inherited descriptor move each other's offset. The records name the bytes at the
 //! offset that a process has seen, so its write must land there. Those that write over a file's bytes therefore take turns.
 
-use crate::Session;
+use crate::session::Session;
 use libc::*;
 use regrow_shm::fd;
 use regrow_sys::{Op, Syscall, Transfer, borrow, failure, role};
@@ -51,8 +51,7 @@ impl Session<'_> {
         range: Range<u64>,
         is_at_offset: bool,
     ) -> Option<OffsetTurn> {
-        let may_share =
-            is_at_offset && (self.outside.has_had_helpers || self.outside.children.has_unreaped());
+        let may_share = is_at_offset && (self.files.has_had_helpers || self.helpers.has_unreaped());
         let turn = (may_share && self.recorder.cut() > 0).then(|| OffsetTurn::on(fd::BOARD));
         let start = turn.as_ref().and_then(|_| rustix::fs::tell(borrow(file)).ok()).unwrap_or(range.start);
         self.await_lease_in_run(file, start..start + (range.end - range.start));

@@ -5,7 +5,7 @@ use super::Runtime;
 use crate::guest;
 use crate::owner_lock::{NAP, has_had_threads};
 use crate::recorder::finish_recall;
-use regrow_interpose::{Step, Wait, entries, thread_notes};
+use regrow_interpose::{Layer, Step, Wait, entries, thread_notes};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::{Record, clock};
@@ -64,7 +64,7 @@ impl Runtime {
         let mut wait = Wait::default();
         guest::pause_until(|| {
             self.checkpoint_if_due();
-            if self.session(|session| session.may_take(Step::Call, &mut wait)) {
+            if self.session(|session| session.files().may_take(Step::Call, &mut wait)) {
                 return Some(());
             }
             self.link.daemon().into_iter().for_each(|daemon| daemon.ship());

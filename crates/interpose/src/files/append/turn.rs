@@ -12,8 +12,8 @@
 //! so a late call for either does nothing.
 
 use super::others::Waiter;
-use crate::Session;
 use crate::files::claims::{Claim, Key, Log, Stage, key};
+use crate::session::Session;
 use regrow_shm::clock;
 use regrow_sys::paths::parent;
 use regrow_sys::process::sleep;
@@ -186,7 +186,7 @@ impl Session<'_> {
 
     /// Live, before an append. It has been announced, so a successor will come here too, and is then `in_doubt`.
     pub(super) fn take_turn_to_append(&mut self, claim: &Claim, in_doubt: bool) {
-        let (file, files) = (claim.key, &mut self.outside.files);
+        let (file, files) = (claim.key, &mut self.files);
         let learnt_by = key(&(&files.claims.directory, files.claims.incarnation));
         if files.appenders.learnt_by != learnt_by || files.appenders.is_shared.len() > MOST_REMEMBERED {
             files.appenders = Appenders { learnt_by, ..Appenders::default() };
@@ -194,7 +194,7 @@ impl Session<'_> {
         if in_doubt {
             self.in_job_directory(|log| log.remove_earlier_tokens());
         }
-        if !self.outside.files.appenders.is_shared.contains_key(&file) {
+        if !self.files.appenders.is_shared.contains_key(&file) {
             if let Some(other) = self.in_job_directory(|log| log.other_first_appender(file)) {
                 // That one may have begun an append without a turn. Its successor may need the turn of this one's predecessor.
                 let look = |log: &Log| {
@@ -205,9 +205,9 @@ impl Session<'_> {
                 self.poll_job_directory(|log| Ok(begun.is_none() || look(log)? != begun));
             }
             let is_shared = self.in_job_directory(|log| log.has_other_appenders(file));
-            self.outside.files.appenders.is_shared.insert(file, is_shared);
+            self.files.appenders.is_shared.insert(file, is_shared);
         }
-        if self.outside.files.appenders.is_shared(file) {
+        if self.files.appenders.is_shared(file) {
             self.await_turn(file);
         }
     }
@@ -215,19 +215,18 @@ impl Session<'_> {
     /// The append has been claimed as begun. Of this rank and one that is joining, at least one sees the other.
     pub(super) fn confirm_turn(&mut self, claim: &Claim) -> bool {
         let file = claim.key;
-        if self.outside.files.appenders.is_shared(file)
-            || !self.in_job_directory(|log| log.has_other_appenders(file))
+        if self.files.appenders.is_shared(file) || !self.in_job_directory(|log| log.has_other_appenders(file))
         {
             return true;
         }
         self.claim(Stage::Doubted, vec![claim.clone()], None);
-        self.outside.files.appenders.is_shared.insert(file, true);
+        self.files.appenders.is_shared.insert(file, true);
         self.await_turn(file);
         false
     }
 
     pub(super) fn end_turn_to_append(&mut self, file: Key) {
-        if self.outside.files.appenders.is_shared(file) {
+        if self.files.appenders.is_shared(file) {
             self.recorder.await_lease();
             self.in_job_directory(|log| log.end_turn(file));
         }

@@ -19,11 +19,12 @@ pub use deleted::Doomed;
 
 use super::effects::{Effect, State};
 use super::{BRIEF, last_read, last_read_if_shown, read_list};
+use crate::doubt;
 use crate::files::Files;
 use crate::files::claims::{Action, Claim, Log, Origin, Tick, Unended, frames, key};
 use crate::files::file_times::calendar;
 use crate::files::location::{Location, THOROUGH, reopen};
-use crate::{Session, doubt};
+use crate::session::Session;
 use appends::Tally;
 use fate::Fate;
 use regrow_sys::limits::lift_limits;
@@ -186,11 +187,11 @@ impl Files {
 impl Session<'_> {
     /// Call as a later incarnation begins. The image has the watches from before its capture.
     pub(super) fn load_calls_in_flight(&mut self) {
-        let known = Vec::from_iter(self.outside.files.remade.in_flight.iter().map(|it| it.name.clone()));
+        let known = Vec::from_iter(self.files.remade.in_flight.iter().map(|it| it.name.clone()));
         let new = self.in_job_directory(|log| {
             records(|name| is_of(log.rank, name) && !known.iter().any(|it| it == name))
         });
-        self.outside.files.remade.in_flight.extend(new);
+        self.files.remade.in_flight.extend(new);
     }
 
     /// Live, for a change in doubt. Says whether a predecessor may yet make it.
@@ -231,8 +232,8 @@ impl Session<'_> {
         if senders.is_empty() {
             return false;
         }
-        self.outside.files.remade.is_due = false;
-        let found = (self.outside.files.claims.directory.clone(), since.unwrap_or_else(|| self.new_tick()));
+        self.files.remade.is_due = false;
+        let found = (self.files.claims.directory.clone(), since.unwrap_or_else(|| self.new_tick()));
         for by in senders {
             self.watch(Record {
                 by,
@@ -248,7 +249,7 @@ impl Session<'_> {
 
     /// Call in a new leg. A rank that got no successor in the last has left only its claim.
     pub(super) fn note_calls_of_last_leg(&mut self) {
-        let mut leg = Log::new((self.outside.files.claims.rank, 0));
+        let mut leg = Log::new((self.files.claims.rank, 0));
         let mut unended = Vec::new();
         for earlier in (0..Role::Rank.board().leg().max(1)).rev() {
             let name = if earlier == 0 { "claims".into() } else { format!("legs/{earlier}/claims") };
@@ -289,21 +290,21 @@ impl Session<'_> {
     }
 
     fn watch(&mut self, record: Record) {
-        let (rank, computer) = (self.outside.files.claims.rank, show(&record.by.origin.computer));
+        let (rank, computer) = (self.files.claims.rank, show(&record.by.origin.computer));
         let name = format!("{computer}.{rank}.{:x}", key(&(record.by.time, &record.claim)));
-        if self.outside.files.remade.in_flight.iter().all(|it| it.name != name) {
+        if self.files.remade.in_flight.iter().all(|it| it.name != name) {
             let (log, bytes) = (directory(), postcard::to_stdvec(&record).expect("a Vec has room"));
             self.in_job_directory(|_| deleted::mark(record.at.id));
             self.in_job_directory(|_| log.write(log.open(name.as_bytes(), OFlags::empty())?, &bytes));
             let read = record.at.find(Duration::ZERO).and_then(|file| last_read_if_shown(file.as_raw_fd()));
             let unread = read.map(|read| (self.recorder.cut(), read));
-            self.outside.files.remade.in_flight.push(Watch { unread, ..Watch::new(name, record) });
+            self.files.remade.in_flight.push(Watch { unread, ..Watch::new(name, record) });
         }
     }
 
     /// Live. The program must not be given bytes that a late write has put back.
     pub(in crate::files) fn check_read(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
-        let files = &self.outside.files;
+        let files = &self.files;
         let shows = |it: &Watch| {
             it.record.at.id == files.table[fd].found.at.id
                 && it.effect.may_show_in_read(start, bytes, borrow(fd))
@@ -315,13 +316,13 @@ impl Session<'_> {
 
     /// Live. Another rank may have read what a late write has put there, and afterwards nothing would show that.
     pub(in crate::files) fn look_before_writing(&mut self, fd: RawFd, range: Range<u64>) {
-        if self.outside.files.remade.in_flight.is_empty() {
+        if self.files.remade.in_flight.is_empty() {
             return;
         }
         self.require(fd);
         let (written, mut may_have_landed) =
             (Claim { key: self.key_of(fd), range, action: Action::Write }, false);
-        for watch in &mut self.outside.files.remade.in_flight {
+        for watch in &mut self.files.remade.in_flight {
             if !watch.has_company && written.overlaps(&watch.record.claim) {
                 let _lifted = lift_limits();
                 if !watch.effect.is_overtaken() {
@@ -343,20 +344,20 @@ impl Session<'_> {
     /// It makes no receipt.
     pub(in crate::files) fn review_calls_in_flight(&mut self, is_ending: bool) {
         // In replay a file may be ahead of the rank, or behind it.
-        let files = &self.outside.files;
+        let files = &self.files;
         if !is_ending && (files.is_detached || files.run.is_in_doubt || self.recorder.is_replaying_receipts())
         {
             return;
         }
         let _lifted = lift_limits();
-        for mut watch in std::mem::take(&mut self.outside.files.remade.in_flight) {
+        for mut watch in std::mem::take(&mut self.files.remade.in_flight) {
             if !is_ending && watch.is_over || self.review(&mut watch, is_ending) {
-                self.outside.files.remade.in_flight.push(watch);
+                self.files.remade.in_flight.push(watch);
             } else {
                 let _ = rustix::fs::unlink(directory().path(watch.name.as_bytes()));
             }
         }
-        let files = &self.outside.files;
+        let files = &self.files;
         if is_ending && (files.remade.has_changed || !files.remade.reads.is_empty()) {
             self.review_calls_of_others();
         }

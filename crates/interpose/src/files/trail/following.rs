@@ -7,7 +7,7 @@ use crate::files::location::{Location, refresh};
 use crate::files::reopen;
 use crate::lease;
 use crate::loan::own_family;
-use crate::reentry::make;
+use crate::upcalls::make;
 use libc::*;
 use regrow_shm::{Board, clock};
 use regrow_sys::limits::lift_limits;

@@ -5,13 +5,14 @@
 
 use super::resting::RESTING;
 use super::{Holders, Kept, Pipe};
-use crate::Session;
 use crate::family;
 use crate::fence;
 use crate::files::{Found, locks_shown_by};
+use crate::processes::Session;
 use crate::script::image::{self, REFUSAL};
 use crate::script::sharing::{are_distinct, describe, descriptors, pipe_at};
 use crate::script::{board, joining, members};
+use crate::session::Layer;
 use regrow_shm::{Life, MOST_MEMBERS, Member, clock, fd};
 use regrow_sys::process::{real_pid, sleep};
 use regrow_sys::procfs::{self, flags_and_offset};
@@ -192,16 +193,16 @@ fn describe_pipes(held: &[(Holder, Where)]) -> Result<(Vec<Pipe>, Vec<Level>), O
 
 impl Session<'_> {
     pub(in crate::script) fn keep_companions(&mut self) {
-        let companions = &mut self.outside.companions;
+        let companions = &mut self.processes.companions;
         // The script's images may still expect one that has ended.
-        let was_any = self.outside.background.hindrance().is_some() && self.outside.script.has_images();
-        let is_any = self.outside.detached.is_some() || !companions.spares.is_empty() || was_any;
+        let was_any = self.processes.background.hindrance().is_some() && self.processes.script.has_images();
+        let is_any = self.processes.detached.is_some() || !companions.spares.is_empty() || was_any;
         if !is_any && board().companions_epoch() == 0 {
             return companions.refusal = None;
         }
         members::require_keeper();
         self.note_line();
-        let companions = &mut self.outside.companions;
+        let companions = &mut self.processes.companions;
         companions.request += 1;
         let request = companions.request;
         board().set_image_request(request);
@@ -220,13 +221,13 @@ impl Session<'_> {
         }
         if refusal.is_some() {
             board().set_image_request(0);
-            self.outside
+            self.processes
                 .detached
                 .get_or_insert_with(|| "it has left a process running beside the rank".into());
         }
         super::feeding::note(kept.as_ref());
-        self.outside.companions.unconfirmed = board().unconfirmed_files();
-        (self.outside.companions.kept, self.outside.companions.refusal) = (kept, refusal);
+        self.processes.companions.unconfirmed = board().unconfirmed_files();
+        (self.processes.companions.kept, self.processes.companions.refusal) = (kept, refusal);
     }
 
     fn collect(&mut self, request: u32) -> Result<Kept, Obstacle> {
@@ -242,11 +243,11 @@ impl Session<'_> {
             return Err(lasting(pid, "may be watched by another rank"));
         }
         let members = describe_members(&pids, &[&[rank], &ancestors[..]].concat())?;
-        if self.outside.script.hindrance().is_some() {
+        if self.processes.script.hindrance().is_some() {
             return Err(Obstacle::Lasting("its script does not simply wait".into()));
         } else if !self.refresh_ancestors() {
             return Err(unsettled());
-        } else if members.len() + self.outside.companions.line.len() > MOST_MEMBERS {
+        } else if members.len() + self.processes.companions.line.len() > MOST_MEMBERS {
             return Err(Obstacle::Lasting("there are too many processes".into()));
         }
         let held = self.list_descriptors(&pids, &ancestors);
@@ -268,7 +269,7 @@ impl Session<'_> {
 
     /// The companions' come first.
     fn list_descriptors(&self, pids: &[u32], ancestors: &[u32]) -> Vec<(Holder, Where)> {
-        let (rank, spares) = (real_pid() as u32, &self.outside.companions.spares);
+        let (rank, spares) = (real_pid() as u32, &self.processes.companions.spares);
         let mut held = Vec::new();
         for (line, holder) in [(pids, Holder::Companion as fn(_, _) -> _), (ancestors, Holder::Ancestor)] {
             for (place, &pid) in line.iter().enumerate() {
@@ -294,7 +295,7 @@ impl Session<'_> {
     ) -> Result<Vec<(Found, Holders)>, Obstacle> {
         let mut files: Vec<(Found, Holders)> = Vec::new();
         for (place, &pid) in pids.iter().enumerate() {
-            let found = self.identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
+            let found = self.files().identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
             let found = found.ok_or_else(|| lasting(pid, "has lost its working directory"))?;
             files.push((found, Holders { companions: vec![(place, libc::AT_FDCWD)], ..Holders::default() }));
         }
@@ -339,7 +340,7 @@ impl Session<'_> {
                     _ => holders.add(other),
                 }
             }
-            let found = self.identify_for_script(&link, flags as i32, offset);
+            let found = self.files().identify_for_script(&link, flags as i32, offset);
             files.push((found.ok_or_else(|| lasting(pid, "has a file that cannot be identified"))?, holders));
         }
         Ok(files)

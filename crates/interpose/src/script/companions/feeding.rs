@@ -5,7 +5,8 @@
 //! what comes of that.
 
 use super::Kept;
-use crate::Session;
+use crate::processes::Session;
+use crate::session::Layer;
 use crate::threads::{self, Patience};
 use regrow_shm::is_plain_output;
 use regrow_sys::{Syscall, role};
@@ -38,7 +39,7 @@ pub fn before_printing(call: Syscall) {
         && role::is_rank()
         && threads::is_recorded_thread()
     {
-        threads::enter(Patience::Brief, |session| session.before_feeding(call.int(0)));
+        Session::enter(Patience::Brief, |session| session.before_feeding(call.int(0)));
     }
 }
 

@@ -2,12 +2,13 @@
 
 use super::collecting::stamp_at;
 use super::{Holders, Kept};
-use crate::Session;
 use crate::family;
 use crate::fence;
 use crate::files::{open_descriptors, replace_descriptor};
+use crate::processes::Session;
 use crate::script::sharing::{Command, argument};
 use crate::script::{board, image, members};
+use crate::session::Layer;
 use regrow_shm::{Life, Member, clock, fd};
 use regrow_sys::limits::lift_limits;
 use regrow_sys::masks::without_signals;
@@ -28,15 +29,15 @@ const NAP: Duration = Duration::from_millis(1);
 impl Session<'_> {
     /// Call while the script lives.
     pub(in crate::script) fn note_line(&mut self) {
-        if self.outside.companions.line.is_empty() {
+        if self.processes.companions.line.is_empty() {
             let rank = real_pid() as u32;
-            self.outside.companions.line = [vec![rank], family::ancestors(rank)].concat();
+            self.processes.companions.line = [vec![rank], family::ancestors(rank)].concat();
         }
     }
 
     /// This process has just been restored. Says whether all that ran beside it is back, apart from its own commands.
     pub(in crate::script) fn revive_companions(&mut self) -> bool {
-        let companions = &mut self.outside.companions;
+        let companions = &mut self.processes.companions;
         companions.spares.drain(..).for_each(|(fd, _)| _ = raw(libc::SYS_close, [fd as usize, 0, 0, 0]));
         // The next keeper watches only those that a companion still has.
         for path in std::mem::take(&mut companions.unconfirmed) {
@@ -49,7 +50,7 @@ impl Session<'_> {
         let (kept, opened) = match (kept, opened) {
             (Some(kept), Some(Ok(opened))) => (kept, opened),
             // Every resume would halt again.
-            (Some(kept), Some(Err(reason))) if kept.is_fed() || !self.outside.files.comes_from_archive() => {
+            (Some(kept), Some(Err(reason))) if kept.is_fed() || !self.files.comes_from_archive() => {
                 self.halt_for_companions(&reason)
             }
             _ => {
@@ -57,7 +58,7 @@ impl Session<'_> {
                 return false;
             }
         };
-        if kept.has_looked_late && self.outside.files.comes_from_archive() {
+        if kept.has_looked_late && self.files.comes_from_archive() {
             crate::doubt::note(
                 "was resumed with a process beside it that was captured after the other ranks had gone on, and may \
                  have seen their later files",
@@ -79,7 +80,7 @@ impl Session<'_> {
     }
 
     fn list_members(&self, companions: &[Member]) {
-        let line = &self.outside.companions.line;
+        let line = &self.processes.companions.line;
         if companions.len() + line.len() > 1 {
             let lives =
                 std::iter::once(Life::Running(real_pid() as u32)).chain(std::iter::repeat(Life::Absent));
@@ -94,11 +95,11 @@ impl Session<'_> {
     fn open_for_companions(&mut self, kept: &Kept) -> Result<Vec<OwnedFd>, String> {
         let mut opened = Vec::new();
         for (found, holders) in &kept.files {
-            let file = self.open_for_script(found.clone()).and_then(|file| {
+            let file = self.files().open_for_script(found.clone()).and_then(|file| {
                 // What was written may have been read and taken out again.
                 let stamps = holders.stamp.zip(stamp_at(&format!("/proc/self/fd/{}", file.as_raw_fd())));
                 let is_emptied = stamps.is_some_and(|(then, now)| now != then && now.0 <= then.0);
-                match is_emptied && !self.outside.files.comes_from_archive() {
+                match is_emptied && !self.files.comes_from_archive() {
                     true => Err("it has been changed since the checkpoint, and has not grown".into()),
                     false => Ok(file),
                 }
@@ -132,7 +133,7 @@ impl Session<'_> {
             }
             if !holders.ancestors.is_empty() {
                 let spare = fcntl_dupfd_cloexec(file, ASIDE).map_err(|errno| errno.to_string())?;
-                self.outside.companions.spares.push((spare.into_raw_fd(), holders.ancestors.clone()));
+                self.processes.companions.spares.push((spare.into_raw_fd(), holders.ancestors.clone()));
             }
         }
         start_keeper(kept, opened).map_err(|errno| format!("no process can be started: {errno}"))

@@ -2,9 +2,10 @@
 //! appended, and always does harm.
 
 use super::{Fate, Watch};
+use crate::doubt;
 use crate::files::location::THOROUGH;
 use crate::files::reopening::with_own;
-use crate::{Session, doubt};
+use crate::session::Session;
 use regrow_undo::fence::{Sign, copies_in, doubt_about_future, doubt_about_past};
 use regrow_undo::identity::refresh;
 use rustix::fs::OFlags;

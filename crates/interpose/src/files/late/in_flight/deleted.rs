@@ -5,12 +5,13 @@
 //! ```
 
 use super::{Fate, Watch, directory};
+use crate::doubt;
 use crate::files::claims::key;
 use crate::files::late::effects::State;
 use crate::files::location::open_path;
 use crate::files::names::Name;
 use crate::files::table::examine;
-use crate::{Session, doubt};
+use crate::session::Session;
 use libc::RENAME_EXCHANGE;
 use regrow_sys::{Op, Role, Syscall};
 use regrow_undo::fence::doubt_about_future;
@@ -63,7 +64,7 @@ impl Session<'_> {
         let (id, _) = name.file.filter(|_| others.iter().all(|it| it.file != name.file))?;
         directory().read(&mark_of(id), 0).ok()??;
         let links = examine(open_path(CWD, &name.path()).ok()?.as_fd(), b"").ok()?.stx_nlink;
-        let is_open = !self.outside.files.table.select(|it| it.found.at.id == id).is_empty();
+        let is_open = !self.files.table.select(|it| it.found.at.id == id).is_empty();
         (links == 1 && !is_open).then(|| Doomed(mark_of(id)))
     }
 

@@ -1,11 +1,12 @@
 //! As a rank ends, it writes down what it knows of each call in flight. The last one fences them (`regrow_undo::fence`).
 
 use super::{Fate, Watch, is_of, job, records};
+use crate::doubt;
 use crate::files::claims::Log;
 use crate::files::late::BRIEF;
 use crate::files::late::effects::State;
 use crate::files::location::THOROUGH;
-use crate::{Session, doubt};
+use crate::session::Session;
 use regrow_sys::paths::join;
 use regrow_undo::fence::{NOTES, Note, Sign, doubt_about_future, doubt_about_past};
 use regrow_undo::identity::FileId;
@@ -47,7 +48,7 @@ impl Session<'_> {
     }
 
     fn may_have_read(&self, Watch { record, .. }: &Watch) -> bool {
-        self.outside.files.remade.reads.may_include(record.at.id, &record.claim.range, record.by.time)
+        self.files.remade.reads.may_include(record.at.id, &record.claim.range, record.by.time)
     }
 
     pub(super) fn leave_note(&mut self, watch: &Watch, signs: Vec<Sign>) {
@@ -63,8 +64,7 @@ impl Session<'_> {
                 has_company: watch.has_company,
                 signs,
             };
-            let (mut log, name) =
-                (Log::default(), format!("{}.{}", watch.name, self.outside.files.claims.rank));
+            let (mut log, name) = (Log::default(), format!("{}.{}", watch.name, self.files.claims.rank));
             (log.directory, log.is_remote) = (join(&job(), NOTES.as_bytes()), true);
             let bytes = postcard::to_stdvec(&note).expect("a Vec has room");
             self.in_job_directory(|_| log.write(log.open(name.as_bytes(), OFlags::empty())?, &bytes));
