@@ -4,100 +4,70 @@
 //! outside.** A call that is replayed gets the recorded answer, and changes nothing. A call that is
 //! live changes something only once every receipt before it is saved, and under a lease.
 //!
-//! | Module | What it does |
+//! This crate catches the calls, and hands each to the layer that knows what it means. A layer owns its state, and its
+//! session has only that and what lies below.
+//!
+//! | Layer, from the top | What it does |
 //! |---|---|
 //! | `patch` | diverts the C library's system calls, including those that it makes for itself |
 //! | `gate` | has the kernel trap all other system calls |
 //! | `route` | decides which of them concern us, without taking a lock |
-//! | `safeguards` | is the one way in which any process of a rank changes a file |
-//! | `order` | records what threads decide among themselves |
-//! | `session` | records an answer, or repeats it |
-//! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
-//! | `code`, `library_ids` | make the rank and its script run the kept copies of programs and libraries |
-//! | `core_file` | leaves one when the rank crashes for the last time |
-//! | `script` | watches the processes around the rank, and brings them back with it |
-//! | `fence`, `doubt` | halt a restart, or end the job with code 1, for what cannot be recorded |
-//! | `background` | lets an archive go on without a monitor |
-//! | `unwatched` | deals with programs that do not load this library |
-//! | `lease` | keeps a process that has been paused from making a change late |
-//! | `outage` | keeps a file server's errors from stopping this work |
-//! | `undoing` | keeps what is needed to put files back as they were at an archive |
+//! | [`regrow_processes`] | children, scripts, signals, sockets, and the rank's own identity and code |
+//! | [`regrow_clocks`] | clocks, and waits |
+//! | [`regrow_files`] | files, and how an answer is recorded or repeated |
+//! | [`regrow_threads`] | which thread is recorded, and what threads decide among themselves |
+//! | [`regrow_sys`] | system calls, and what the kernel says of a process |
 //!
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-mod areas;
-mod background;
-mod canary;
-mod children;
-mod code;
-mod collectors;
-mod core_file;
-mod datagrams;
-pub mod doubt;
-mod family;
-pub mod fence;
-mod files;
-mod fork;
 mod gate;
-mod identity;
-mod ids;
-mod last_words;
-mod lease;
-mod library_ids;
-mod loaded;
-mod loan;
-mod moving;
-mod network;
-mod order;
-mod outage;
 mod patch;
-mod processes;
-mod python;
 mod random_device;
 mod route;
-mod safeguards;
-mod script;
-mod session;
-mod signals;
-mod threads;
-mod time;
-mod undoing;
-mod unplaced_output;
-mod unwatched;
-mod upcalls;
 
-pub use areas::main_stack;
-pub use children::{is_starting_child, may_vanish as may_lose_children, print_before_abort};
-pub use code::become_kept_program;
-pub use collectors::SideStack;
-pub use files::handlers::has_news as has_handler_news;
-pub use files::machine::SURROUNDINGS;
-pub use files::turns::{Step, Wait, enable_entries, share_entries};
-pub use fork::set_fork_handler;
-pub use order::entries;
-pub use order::notes as thread_notes;
-pub use order::timers::is_for_this_thread as has_own_timers;
-pub use outage::{LONGEST_OUTAGE, is_outage, is_outage_general};
-pub use patch::{divert_instructions, wrap_imports};
-pub use processes::Session;
-pub use python::is_interpreter;
-pub use regrow_sys::limits::lift_limits;
-pub use regrow_sys::{halt_by, process::has_had_threads, process::thread, role::is_rank};
-pub use route::make;
-pub use script::{
+pub use crate::patch::{divert_instructions, wrap_imports};
+pub use crate::route::make;
+pub use regrow_clocks::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
+pub use regrow_files::areas::main_stack;
+pub use regrow_files::fence;
+pub use regrow_files::handlers::has_news as has_handler_news;
+pub use regrow_files::machine::SURROUNDINGS;
+pub use regrow_files::outage::{LONGEST_OUTAGE, is_outage, is_outage_general};
+pub use regrow_files::session::{Layer, Recorder};
+pub use regrow_files::turns::{Step, Wait, enable_entries, share_entries};
+pub use regrow_processes::Session;
+pub use regrow_processes::children::{
+    is_starting_child, may_vanish as may_lose_children, print_before_abort,
+};
+pub use regrow_processes::code::become_kept_program;
+pub use regrow_processes::script::{
     await_lease_of_script, before_change, die_with_parent, is_awaited, note_finalized, take_over_from_tee,
 };
-pub use session::{Layer, Recorder};
-pub use signals::take_termination;
-pub use threads::{Patience, Runtime, Sleep, note_recorded_thread};
-pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
-pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
+pub use regrow_processes::signals::take_termination;
+pub use regrow_sys::fork::set_fork_handler;
+pub use regrow_sys::limits::lift_limits;
+pub use regrow_sys::process::{has_had_threads, thread};
+pub use regrow_sys::role::is_rank;
+pub use regrow_sys::{doubt, halt_by};
+pub use regrow_threads::collectors::SideStack;
+pub use regrow_threads::order::timers::is_for_this_thread as has_own_timers;
+pub use regrow_threads::order::{entries, notes as thread_notes};
+pub use regrow_threads::python::is_interpreter;
+pub use regrow_threads::unplaced_output::{
+    excuse_buffered_output, note_acting_thread, note_call_among_threads,
+};
+pub use regrow_threads::{Patience, Runtime, Sleep, note_recorded_thread};
 
-use regrow_sys::role;
-use std::os::fd::RawFd;
+use regrow_clocks as time;
+use regrow_files as files;
+use regrow_files::{session, undoing};
+use regrow_processes as processes;
+use regrow_processes::{code, identity, script, signals, unwatched};
+use regrow_sys::{loan, role, upcalls};
+use regrow_threads as threads;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -113,7 +83,7 @@ fn set_upcalls() {
     });
 }
 
-/// Until [`Session::intercept`], they are watched as a script's are. The process must have one thread.
+/// Until [`intercept`], they are watched as a script's are. The process must have one thread.
 pub fn divert_system_calls() {
     // A sanitizer starts at the first use of a thread's variable. It must not do so later, within a session, where its own
     // calls would be trapped into code that uses such variables again.
@@ -174,114 +144,33 @@ impl Outside {
     pub fn session<'a>(&'a mut self, recorder: &'a mut dyn Recorder) -> Session<'a> {
         Session { files: &mut self.files, clocks: &mut self.clocks, processes: &mut self.processes, recorder }
     }
-
-    /// The descriptors that a checkpoint must not open again, because replay decides what they name.
-    pub fn placeholders(&self) -> Vec<RawFd> {
-        self.files.placeholders().into_iter().chain(self.processes.companions.placeholders()).collect()
-    }
-
-    /// After [`Session::before_capture`]: why a rank that was restored from the capture would have to halt.
-    pub fn flaw(&self) -> Option<String> {
-        match &self.processes.script {
-            _ if !role::is_open() => Some("cannot have its files recorded".into()),
-            script::Script::Kept(Err(reason)) => {
-                Some(format!("was started by a script that cannot be brought back: {reason}"))
-            }
-            _ => (self.processes.companions.flaw().or_else(code::flaw).or_else(files::handlers::flaw))
-                .or_else(|| self.files.flaw())
-                .or_else(|| self.processes.script.flaw(&self.processes.companions)),
-        }
-    }
-
-    /// Likewise, what only its files or its background stand in the way of, if it is to go on elsewhere.
-    pub fn roots(&self) -> Option<String> {
-        let lock = self.files.locked_by_script().map(|name| format!("has a script with a lock on {name}"));
-        lock.or_else(|| self.processes.background.hindrance())
-            .or_else(|| self.processes.script.hindrance())
-            .or_else(|| self.files.roots())
-    }
 }
 
-impl Session<'_> {
-    /// From now on the calls that [`divert_system_calls`] diverted come here, through `entrance`.
-    pub fn intercept(&mut self, entrance: Entrance) {
-        if let Err(reason) = DIVERTED.get_or_init(|| Err("Regrow was loaded too late".into())) {
-            return self.recorder.warn(format!(
-                "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
-            ));
-        }
-        let _lifted = lift_limits();
-        self.files().join_leg();
-        self.check_build();
-        gate::small_stacks::make_own();
-        self.learn_identity();
-        self.clocks().set_clocks();
-        script::joining::hold_other_threads();
-        self.files().adopt_inherited_files();
-        self.files().adopt_stdin();
-        self.files().adopt_early_files();
-        children::pipes::adopt(&self.files().inherited_descriptors());
-        open(entrance);
+/// From now on the calls that [`divert_system_calls`] diverted come here, through `entrance`.
+pub fn intercept(session: &mut Session, entrance: Entrance) {
+    if let Err(reason) = DIVERTED.get_or_init(|| Err("Regrow was loaded too late".into())) {
+        return session.recorder.warn(format!(
+            "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
+        ));
     }
+    let _lifted = lift_limits();
+    gate::small_stacks::make_own();
+    session.begin_recording();
+    open(entrance);
+}
 
-    /// The same for files alone, and for a caller that hands in each call by [`make`].
-    pub fn intercept_files(&mut self, entrance: Entrance) {
-        self.files().join_leg();
-        self.files().adopt_inherited_files();
-        open(entrance);
-    }
+/// The same for files alone, and for a caller that hands in each call by [`make`].
+pub fn intercept_files(session: &mut Session, entrance: Entrance) {
+    session.files().join_leg();
+    session.files().adopt_inherited_files();
+    open(entrance);
+}
 
-    /// Call when the rank has been restarted or restored.
-    pub fn require_recording(&mut self) {
-        // A child of `fork` that calls `MPI_Init` has a copy of what was its parent's, and cannot go on with that.
-        if !matches!(DIVERTED.get(), Some(Ok(()))) || self.recorder.has_joined() && !role::is_open() {
-            self.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
-        }
-        self.require_kept_build();
-        core_file::prepare();
-        // After a resume there is nothing to replay, and the system may have been brought up to date meanwhile.
-        if !self.files.comes_from_archive() {
-            files::expect_replay();
-        }
+/// Call when the rank has been restarted or restored.
+pub fn require_recording(session: &mut Session) {
+    // A child of `fork` that calls `MPI_Init` has a copy of what was its parent's, and cannot go on with that.
+    if !matches!(DIVERTED.get(), Some(Ok(()))) || session.recorder.has_joined() && !role::is_open() {
+        session.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
     }
-
-    /// Another process has become the rank, so this one's calls are its own affair.
-    pub fn stop_intercepting(&mut self) {
-        regrow_sys::role::set_open(false);
-    }
-
-    /// Call before a capture, and [`Session::after_capture`] after it.
-    pub fn before_capture(&mut self) {
-        let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
-        files::note_beginning_of_replay(now.try_into().unwrap_or_default());
-        self.files().await_servers_for_capture();
-        self.keep_script();
-        self.files().note_early_mappings();
-        self.files().prepare_files_for_capture();
-        self.look_at_background();
-        self.processes.reluctance = self.find_reluctance();
-        identity::cpus::follow_daemon();
-        self.files.kernel.0.before_capture();
-        self.clocks.note_capture();
-        time::freeze();
-        role::forget_process();
-    }
-
-    pub fn after_capture(&mut self, is_restored: bool) {
-        role::note_process();
-        time::thaw(is_restored);
-        if is_restored {
-            gate::note_process();
-            unplaced_output::forget();
-            identity::tell_commands();
-            // It knows file systems by the device numbers of the machine that it was on.
-            self.files.undo_recorder = None;
-            self.clocks.note_restore();
-            self.files().detach_files();
-            self.files().join_leg();
-            self.files().replay_early_mappings();
-        } else {
-            self.processes.companions.release();
-        }
-    }
+    session.prepare_for_replay();
 }

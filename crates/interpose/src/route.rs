@@ -8,16 +8,17 @@
 mod machine;
 mod variants;
 
-use crate::children::{Start, pipes};
-use crate::files::{renumbering, segments, turns};
-use crate::outage::others::FileCall;
-use crate::processes::Session;
-use crate::threads;
-use crate::undoing::shared_offsets::OffsetTurn;
-use crate::{children, code, datagrams, files, identity, network, script, signals, time, undoing, unwatched};
 use libc::*;
+use regrow_clocks as time;
+use regrow_files as files;
+use regrow_files::outage::others::FileCall;
+use regrow_files::undoing::shared_offsets::OffsetTurn;
+use regrow_files::{renumbering, segments, turns, undoing};
+use regrow_processes::children::{self, Start, pipes};
+use regrow_processes::{Session, code, datagrams, identity, network, script, signals, unwatched};
 use regrow_sys::table::{BY_LOADER, NUMBERS, is_watched};
 use regrow_sys::{Look, Op, Place, Returned, Role, Syscall, role};
+use regrow_threads as threads;
 
 /// The stubs look here before they save any register.
 pub static WATCHED: [bool; NUMBERS] = {
@@ -48,7 +49,7 @@ impl From<Option<Returned>> for Routed {
 pub fn route(asked: Syscall, stack: usize) -> Routed {
     let op = asked.op();
     if op == Op::Start && !regrow_sys::process::starts_thread(asked) {
-        crate::unplaced_output::note();
+        regrow_threads::unplaced_output::note();
         role::expect_child();
     }
     if children::rehearsal::is_copy() {
@@ -129,7 +130,7 @@ pub fn make(call: Syscall) -> Returned {
 /// The result of a call that needs none of the rules for files, or that a handler makes while the receipts are in use.
 #[inline(never)]
 fn answer_at_once(call: Syscall, op: &Op) -> Option<Returned> {
-    if let answer @ Some(_) = crate::last_words::before_call(call) {
+    if let answer @ Some(_) = regrow_processes::last_words::before_call(call) {
         return answer;
     }
     regrow_snapshot::note_call(call.number, &call.args);
@@ -164,7 +165,7 @@ fn set_limit(call: Syscall) -> Option<Returned> {
 fn note(call: Syscall, op: &Op, helper: Option<Role>) {
     files::stdin::before_call(call);
     if helper.is_some() {
-        crate::unwatched::relaunch::note(call, op);
+        unwatched::relaunch::note(call, op);
         files::lock_gaps::check_for_others(call);
     } else {
         script::companions::before_printing(call);

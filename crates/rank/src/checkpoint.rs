@@ -76,7 +76,7 @@ impl Checkpointer {
         let options = Options {
             ignore_fds: &fd::UNCAPTURED,
             ignore_memory: Some(regrow_verbs::annex::heap),
-            placeholder_fds: &outside.placeholders(),
+            placeholder_fds: &outside.processes.placeholders(&outside.files),
             copied_memory: &outside.files.recorded_mappings(),
             substitutes: &outside.files.substitutes(),
             surroundings: regrow_interpose::SURROUNDINGS,
@@ -87,7 +87,7 @@ impl Checkpointer {
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
             ..Options::default()
         };
-        let (began, roots) = (clock(), outside.roots());
+        let (began, roots) = (clock(), outside.processes.roots(&outside.files));
         daemon.begin_capture(began);
         if daemon.is_capture_for_stop() && outside.files.has_named_temporary() {
             let waited = began.saturating_sub(*self.wait_began.get_or_insert(began));
@@ -118,9 +118,13 @@ impl Checkpointer {
         });
         match outcome {
             Ok(Captured::Original { len, unrestorable }) => {
-                let verdict = (outside.flaw().or_else(|| flaw_of(&unrestorable)).map(Verdict::Flawed))
-                    .or(roots.map(Verdict::Rooted))
-                    .or(outside.processes.reluctance.clone().map(Verdict::Risky));
+                let verdict = (outside
+                    .processes
+                    .flaw(&outside.files)
+                    .or_else(|| flaw_of(&unrestorable))
+                    .map(Verdict::Flawed))
+                .or(roots.map(Verdict::Rooted))
+                .or(outside.processes.reluctance.clone().map(Verdict::Risky));
                 daemon.tell(&Record::Judged(verdict.unwrap_or_default()));
                 if outside.files.has_had_helpers {
                     daemon.tell(&Record::LeftUnsynced);

@@ -253,10 +253,10 @@ impl Runtime {
         self.begin_incarnation(!self.is_provisional);
         if is_protected {
             self.session(|session| {
-                session.intercept(Entrance {
-                    enter,
-                    runtime: regrow_interpose::Runtime { is_inside, before_sleep },
-                })
+                regrow_interpose::intercept(
+                    session,
+                    Entrance { enter, runtime: regrow_interpose::Runtime { is_inside, before_sleep } },
+                )
             });
         }
     }
@@ -666,7 +666,7 @@ impl Runtime {
         daemon.note_progress(self.progress);
         if daemon.setup().incarnation > 0 {
             let resume = if daemon.setup().is_resumed { Engine::resume_from_cut } else { Engine::resume };
-            self.session(|session| session.require_recording());
+            self.session(regrow_interpose::require_recording);
             let receipts = if replays { read_all(inherited(fd::RECEIPTS)) } else { Ok(Vec::new()) };
             let receipts = receipts
                 .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));

@@ -9,9 +9,14 @@
 mod buffers;
 mod call;
 pub mod changes;
-mod halt;
+pub mod doubt;
+pub mod family;
+pub mod fork;
+pub mod halt;
 mod kernel;
 pub mod limits;
+pub mod loaded;
+pub mod loan;
 pub mod masks;
 pub mod mounts;
 mod op;
@@ -21,6 +26,7 @@ pub mod procfs;
 pub mod role;
 pub mod sockets;
 pub mod table;
+pub mod upcalls;
 
 pub use call::{Returned, Syscall, at, borrow, buffer, failure, raw, returned};
 pub use halt::{end_incarnation, halt_by};

@@ -112,10 +112,10 @@ pub fn run(scenario: &Scenario) -> ! {
     RUNTIME.set(Some((outside, Receipts::default())));
     with_receipts(Receipts::inherit);
     session(|session| {
-        session.intercept_files(Entrance {
-            enter,
-            runtime: Runtime { is_inside, before_sleep: || Sleep::AsAsked },
-        });
+        regrow_interpose::intercept_files(
+            session,
+            Entrance { enter, runtime: Runtime { is_inside, before_sleep: || Sleep::AsAsked } },
+        );
         session.processes.join(session.files, false);
     });
     let mut barriers = 0;
@@ -176,7 +176,7 @@ fn checkpoint() {
     trace(format_args!("CAPTURES"));
     session(|session| session.before_capture());
     with_receipts(Receipts::save_for_capture);
-    let placeholders = RUNTIME.with_borrow(|runtime| runtime.as_ref().unwrap().0.placeholders());
+    let placeholders = session(|session| session.processes.placeholders(session.files));
     let is_restored = trap::for_real(|| processes::capture(&placeholders));
     if is_restored {
         begin_incarnation();

@@ -4,8 +4,8 @@
 //! to an unwinder it seems to have been called from there. So the handler is shown each caller in turn.
 
 use super::sigsys::Handler;
-use crate::signals::Action;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
+use regrow_processes::signals::Action;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const SIGCANCEL: c_int = 32;

@@ -9,9 +9,9 @@ pub mod small_stacks;
 
 pub use sigsys::keep_apart;
 
-use crate::loaded::{extent_around, loader_state};
 use libc::*;
 use regrow_snapshot::{dispatch, vdso};
+use regrow_sys::loaded::extent_around;
 use regrow_sys::{Syscall, failure, raw, role};
 use std::arch::naked_asm;
 use std::ops::Range;
@@ -78,9 +78,9 @@ extern "C" fn on_trap(signal: c_int, info: &mut siginfo_t, context: &mut ucontex
 /// Stops watching this process's own calls, and has the trapped instruction run again.
 fn let_go(deed: &str, context: &mut ucontext_t) {
     const INSTRUCTION_LEN: i64 = 2;
-    crate::unwatched::relaunch::attempt(&context.uc_sigmask);
+    regrow_processes::unwatched::relaunch::attempt(&context.uc_sigmask);
     role::expect_child();
-    crate::unwatched::begin(deed);
+    regrow_processes::unwatched::begin(deed);
     dispatch::end();
     context.uc_mcontext.gregs[REG_RIP as usize] -= INSTRUCTION_LEN;
 }
@@ -123,4 +123,9 @@ unsafe extern "C" fn land() {
         "ret 128",
         entry = sym crate::patch::entry_keeping_flags,
     )
+}
+
+/// Where the dynamic loader keeps what it has found out at the start.
+pub fn loader_state() -> Range<usize> {
+    regrow_snapshot::loader_variable(c"_rtld_global_ro")
 }

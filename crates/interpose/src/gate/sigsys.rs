@@ -1,8 +1,8 @@
 //! Keeps `SIGSYS` for the gate. A trap is fatal while that signal is blocked or has another handler, so no mask may
 //! hold it, and the program's action for it is only remembered.
 
-use crate::signals::{self, Action};
 use libc::*;
+use regrow_processes::signals::{self, Action};
 use regrow_sys::masks::{set_trap, without_traps};
 use regrow_sys::process::real_pid;
 use regrow_sys::{Returned, Syscall, raw};
@@ -74,7 +74,7 @@ pub fn keep_apart(call: Syscall, make: impl FnOnce(Syscall) -> Returned) -> Opti
             action.mask &= !BIT;
             super::cancel::wrap(call.int(0), &mut action);
             let result = make(call.with(1, &raw const action as usize));
-            crate::lease::note_action(call.int(0) as usize);
+            regrow_files::lease::note_action(call.int(0) as usize);
             return Some(result);
         }
         SYS_pselect6 => {

@@ -7,9 +7,9 @@
 //! kernel would start the next handler at its top. Once a rank has made a small stack of any other kind, its other
 //! threads' calls move to spare ones.
 
-use crate::threads;
 use libc::{SS_DISABLE, SS_ONSTACK, SYS_clone3, SYS_sigaltstack, stack_t, ucontext_t};
 use regrow_sys::{Returned, Syscall, failure, raw, role};
+use regrow_threads as threads;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::alloc::{Layout, alloc, dealloc};
 use std::arch::naked_asm;
@@ -44,7 +44,7 @@ thread_local! {
 #[inline]
 pub fn elsewhere<T>(action: impl FnOnce() -> T) -> Option<T> {
     if let Some(own) = threads::is_recorded_thread().then(take_own).flatten() {
-        crate::collectors::SideStack::ForSystemCalls.note_entry(own, OWN_SIZE);
+        regrow_threads::collectors::SideStack::ForSystemCalls.note_entry(own, OWN_SIZE);
         // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
         let result = unsafe { psm::on_stack(own, OWN_SIZE, action) };
         IS_OWN_IN_USE.store(false, SeqCst);

@@ -14,8 +14,8 @@
 use super::moving::entered;
 use super::sites::{self, Room};
 use super::{Assembler, SKIP_RED_ZONE, UNSKIP_RED_ZONE, map_near, redirect};
-use crate::loaded::Library;
 use libc::Elf64_Phdr;
+use regrow_sys::loaded::Library;
 use std::arch::naked_asm;
 
 /// `rdtsc` and `rdtscp`.
@@ -86,7 +86,7 @@ unsafe extern "C" fn read_counter() {
         "pop rsi", "pop rdi", "pop r11", "pop rcx",
         "ret",
         number = const libc::SYS_clock_gettime,
-        clock = const crate::time::counter::CLOCK,
+        clock = const regrow_clocks::counter::CLOCK,
         entry = sym super::entry_keeping_flags,
     )
 }

@@ -207,7 +207,7 @@ extern "C" fn divert(call: &mut Syscall) -> u8 {
         || sums::is_exchange(*call);
     let outcome = deal_with(call);
     let here = &raw const *call as usize - VECTOR_ROOM;
-    if crate::threads::has_entered_from(here - SESSION_ROOM..here) || goes_deep {
+    if regrow_threads::has_entered_from(here - SESSION_ROOM..here) || goes_deep {
         wipe_deeply();
     }
     outcome
@@ -223,17 +223,17 @@ fn deal_with(call: &mut Syscall) -> u8 {
     if call.number >> STARTED != 0 {
         call.number = (call.number as i32).into();
         if call.number == 0 {
-            crate::children::begin_in_shared_memory()
+            regrow_processes::children::begin_in_shared_memory()
         } else {
-            crate::children::started(call.number)
+            regrow_processes::children::started(call.number)
         }
         return ANSWERED;
     }
-    if let Some(result) = crate::time::counter::answer(*call).or_else(|| sums::answer(*call)) {
+    if let Some(result) = regrow_clocks::counter::answer(*call).or_else(|| sums::answer(*call)) {
         call.number = result;
         return ANSWERED;
     }
-    crate::order::names::note_start(*call);
+    regrow_threads::order::names::note_start(*call);
     let stack = &raw const *call as usize + ABOVE_CALL;
     let make = |call: Syscall| match route::route(call, stack) {
         Routed::Answered(result) => result,
@@ -245,10 +245,10 @@ fn deal_with(call: &mut Syscall) -> u8 {
     }
     match route::route(*call, stack) {
         routed @ (Routed::Unwatched | Routed::StartsChild)
-            if let Some((result, stack)) = crate::fork::fork(*call) =>
+            if let Some((result, stack)) = regrow_sys::fork::fork(*call) =>
         {
             if result != 0 && matches!(routed, Routed::StartsChild) {
-                crate::children::started(result);
+                regrow_processes::children::started(result);
             }
             call.number = result;
             if result != 0 || stack == 0 {
@@ -258,7 +258,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
             MOVES_STACK
         }
         Routed::Unwatched if call.number == libc::SYS_getrandom && role::is_rank() => {
-            call.number = crate::order::draws::draw(*call);
+            call.number = regrow_threads::order::draws::draw(*call);
             ANSWERED
         }
         Routed::Unwatched => 0,

@@ -1,12 +1,12 @@
-//! Wraps the functions [in which threads race](crate::order::sharing), in the tables through which the program and its
+//! Wraps the functions [in which threads race](regrow_threads::order::sharing), in the tables through which the program and its
 //! libraries call them.
 //!
 //! To define those names here would reach every process around the rank too, and take the calls of a plugin that has brought
 //! its own copy of a runtime.
 
-use crate::loaded::{Library, dynamic_entries, find_object};
-use crate::order::sharing::{IS_UNORDERED, Role, Sequel, TIMED_CODE, hides_choices, role_of};
 use libc::{Elf64_Phdr, Elf64_Sym, PT_GNU_RELRO, RTLD_DEFAULT, RTLD_NEXT};
+use regrow_sys::loaded::{Library, dynamic_entries, find_object};
+use regrow_threads::order::sharing::{IS_UNORDERED, Role, Sequel, TIMED_CODE, hides_choices, role_of};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::arch::naked_asm;
 use std::cell::Cell;
@@ -46,9 +46,9 @@ struct Import {
 
 /// For a process that may become the rank. It must have one thread.
 pub fn wrap_imports() {
-    IS_UNORDERED.get_or_init(|| crate::files::is_unrecorded);
+    IS_UNORDERED.get_or_init(|| regrow_files::is_unrecorded);
     let (mut imports, mut wrapped) = (Vec::new(), Vec::<(Role, usize)>::new());
-    let own = crate::loaded::extent_around(wrap_imports as *const () as usize);
+    let own = regrow_sys::loaded::extent_around(wrap_imports as *const () as usize);
     let mut timed = Vec::new();
     find_object::<()>(|_, base, segments| {
         let (mut found, has_hidden_choices) =

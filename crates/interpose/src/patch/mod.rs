@@ -25,8 +25,8 @@ pub use entry::{entry, entry_keeping_flags};
 pub use imports::wrap_imports;
 pub use programs::{divert_instructions, follow_loader};
 
-use crate::loaded::Library;
 use regrow_snapshot::vdso::FAR_JUMP;
+use regrow_sys::loaded::Library;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use sites::{JUMP_LEN, SYSCALL_LEN, Site};
 use std::ops::Range;
@@ -77,7 +77,7 @@ pub fn install() -> Result<(), String> {
     let mut code = Assembler { bytes: Vec::new(), origin: &raw mut regrow_stubs as usize };
     // This one answers without a system call, and the library calls it for itself too.
     let clock = library.clock_gettime..library.clock_gettime + JUMP_LEN;
-    let mut jumps = vec![(clock, crate::time::clock_gettime as *const () as usize)];
+    let mut jumps = vec![(clock, regrow_clocks::clock_gettime as *const () as usize)];
     jumps.extend(code.stubs(&library).map_err(|address| {
         format!("the system call at offset {:#x} of its C library cannot be diverted", address - library.base)
     })?);

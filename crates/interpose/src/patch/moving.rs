@@ -2,7 +2,7 @@
 
 use super::Assembler;
 use super::sites::{Moved, Room};
-use crate::loaded::Library;
+use regrow_sys::loaded::Library;
 
 /// The places among `rooms`, which are in order, of those into whose midst anything leads that may be a long jump. One from a
 /// function's cold part can.

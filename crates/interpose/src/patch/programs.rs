@@ -1,8 +1,8 @@
 //! Diverts single instructions of the program, and of each library as it is loaded: [`counters`] and [`sums`].
 
 use super::{counters, sums};
-use crate::loaded::{Library, find_object};
 use libc::{Elf64_Ehdr, Elf64_Phdr, MAP_FIXED, PROT_READ, PT_LOAD};
+use regrow_sys::loaded::{Library, find_object};
 use regrow_sys::{Returned, Syscall};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,6 +1,6 @@
 //! From 2.41 on, glibc gets random numbers from the vdso if the kernel offers that, and makes no call that could be recorded.
 
-use crate::loaded::loader_state;
+use crate::gate::loader_state;
 use regrow_sys::failure;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::{c_uint, c_void};

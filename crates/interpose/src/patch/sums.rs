@@ -1,4 +1,4 @@
-//! Diverts the instructions by which OpenMP's threads add up reals, so that [their order](crate::order::sums) is kept.
+//! Diverts the instructions by which OpenMP's threads add up reals, so that [their order](regrow_threads::order::sums) is kept.
 //! GCC compiles a lone `reduction` to such an instruction with no call, and so do all compilers an `atomic`.
 //!
 //! ```text
@@ -12,11 +12,11 @@
 use super::moving::entered;
 use super::sites::{self, Moved, Room};
 use super::{Assembler, SKIP_RED_ZONE, UNSKIP_RED_ZONE, map_near, redirect};
-use crate::loaded::Library;
-use crate::order::sums::Site;
 use iced_x86::{Instruction, Register};
 use libc::Elf64_Phdr;
+use regrow_sys::loaded::Library;
 use regrow_sys::{Returned, Syscall};
+use regrow_threads::order::sums::Site;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::arch::naked_asm;
 

@@ -1,9 +1,10 @@
 //! Some functions are replaced by name, since they make no system call that is diverted. A caller may look those up in the
 //! C library itself, as `ctypes` and `RTLD_DEEPBIND` do. So the library's own table of symbols is made to name ours.
 
-use crate::loaded::{Library, dynamic_entries, find_object};
-use crate::{identity, time};
 use libc::{Elf64_Sym, PF_W, PF_X, PT_LOAD};
+use regrow_clocks as time;
+use regrow_processes::identity;
+use regrow_sys::loaded::{Library, dynamic_entries, find_object};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::CStr;
 

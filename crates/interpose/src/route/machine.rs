@@ -1,12 +1,12 @@
 //! What the rank asks of the machine, such as its name, its timers or random bytes. Each answer is a receipt.
 
-use crate::files;
-use crate::files::turns::{self, Step};
-use crate::session::Session;
-use crate::session::{Layer, Question};
-use crate::threads::{self, Patience};
 use libc::*;
+use regrow_files as files;
+use regrow_files::session::{Layer, Question, Session};
+use regrow_files::turns::{self, Step};
 use regrow_sys::{Returned, Syscall, buffer};
+use regrow_threads as threads;
+use regrow_threads::Patience;
 
 #[inline(never)]
 pub fn answer(call: Syscall) -> Option<Returned> {

@@ -10,9 +10,9 @@ pub fn answer(call: Syscall) -> Returned {
     let limit = |new, old| make(Syscall { number: SYS_prlimit64, args: [0, first, new, old, 0, 0] });
     match call.number {
         // SAFETY: the kernel would write there.
-        SYS_time => unsafe { crate::time::time(first as *mut _) },
+        SYS_time => unsafe { regrow_clocks::time(first as *mut _) },
         // SAFETY: likewise.
-        SYS_gettimeofday => unsafe { crate::time::gettimeofday(first as *mut _, second as *mut _) }.into(),
+        SYS_gettimeofday => unsafe { regrow_clocks::gettimeofday(first as *mut _, second as *mut _) }.into(),
         SYS_eventfd => make(Syscall { number: SYS_eventfd2, ..call }.with(1, 0)),
         SYS_signalfd => make(Syscall { number: SYS_signalfd4, ..call }.with(3, 0)),
         SYS_getrlimit => limit(0, second),
