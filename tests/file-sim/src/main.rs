@@ -34,9 +34,6 @@ struct Options {
     trace: Option<Vec<(usize, Fault)>>,
     #[command(flatten)]
     choice: sweep::Choice,
-    /// Stop at the first run that is broken.
-    #[arg(long)]
-    first: bool,
     /// List the runs that halt or leave a doubt too.
     #[arg(long)]
     verbose: bool,
@@ -73,9 +70,6 @@ fn main() -> ExitCode {
             if column == 3 || column > 0 && options.verbose {
                 let plan = String::from_iter(plan.iter().map(|(step, fault)| format!(" {fault:?}@{step}")));
                 println!("{seed} --trace{}: {verdict}", plan.to_lowercase());
-            }
-            if column == 3 && options.first {
-                std::process::exit(1);
             }
         });
     }
