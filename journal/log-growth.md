@@ -69,10 +69,11 @@ These are the steps of `bench/roms --steps 144` over MPICH's, by turns, with a s
 | `5x2` on a busy Zen 4, whose host must supply each new page, at about 2 ms for a MiB | 1.53, 1.64 | 1.13, 1.19 |
 | `5x4` on the quiet Zen 3, whose memory had been touched | 1.19, 1.18 | 1.19, 1.27 |
 
-So it pays where new memory is dear. **Where that is cheap, no gain is established,** and one run of two was worse.
+So that version paid where new memory is dear. **Where that is cheap, no gain is established,** and one run of two was worse.
 
 The first version let a beat take up to 62 MiB, even of pages that had just proved too dear. On the Zen 4 a halo of 47,000 B then took 4.8 and 5.9 times Open MPI's time, where the old code took 2.2 and 1.7.
-So a beat's batches double like the others, and there are none while huge pages are given up. The table is of the first version.
+So a beat's batches double like the others, and there are none while huge pages are given up. That halo then took 2.15 and 1.73, against 2.17 and 1.97.
+The table is of the first version. In one run of the final one on the Zen 4, ROMS took 1.44 against the old code's 1.47, **so the gain is not established for the code that was kept.**
 
 A guess that failed: `MADV_COLLAPSE` interrupts all cores to free the page table of the small page that it starts from, so making that page with `fallocate` should be cheaper.
 With 20 processes at once, both took 460 to 520 us for a MiB, and so did private huge pages. Clearing is bound by the bandwidth of memory.

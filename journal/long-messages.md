@@ -211,6 +211,27 @@ Open MPI was timed anew for the old code, and differed from itself by up to a qu
 One pass and earlier loans were kept, with segments of 512 KiB, which at these shapes is the same as none. Between machines no gain is established for a halo.
 The halo of 1 MiB is out of line with its neighbours. By calculation the logs pass half of their first budget at that size, so it probably includes a checkpoint.
 
+These are all runs of the old and the final code, by turns, as time over Open MPI's. Python ran only on a busy computer, where it gave the right answers and about C's ratios.
+
+| | 9,000 B | 23,000 B | 64 KiB | 88,000 B | 256 KiB | 1 MiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Halo, four ranks on one machine, before | 2.05 1.80 1.73 | 2.83 2.98 3.14 | 3.49 3.62 3.38 | 3.80 3.77 3.22 | 4.33 4.92 4.07 | 4.53 3.41 3.04 | 2.47 1.76 2.18 |
+| after | 1.62 1.22 1.80 | 2.25 1.90 2.88 | 2.57 2.58 2.47 | 2.54 2.55 2.34 | 2.83 4.97 4.18 | 4.19 2.87 2.71 | 2.03 1.62 1.97 |
+| Halo, 20 on five, before | 1.34 1.82 1.65 | 2.23 2.49 2.35 | 1.94 2.11 1.83 | 2.28 2.35 2.04 | 3.15 2.97 3.08 | 2.95 2.43 3.08 | 2.05 1.83 1.99 |
+| after | 1.40 1.80 1.48 | 2.15 2.78 2.25 | 1.83 1.70 1.68 | 2.12 1.96 1.66 | 2.42 2.47 2.97 | 3.38 2.31 2.65 | 2.04 1.70 1.87 |
+| Allreduce, four ranks on one machine, before | 1.15 1.15 0.95 | 1.23 1.07 1.17 | 1.32 1.29 1.44 | 1.78 1.50 1.53 | 2.02 2.40 1.75 | 2.70 2.16 2.63 | 1.78 1.86 1.85 |
+| after | 1.06 1.13 0.98 | 1.16 1.22 1.14 | 1.10 1.61 1.29 | 1.48 1.62 1.44 | 1.20 1.64 1.37 | 1.75 1.91 1.72 | 1.10 1.21 1.23 |
+| Allreduce, 20 on five, before | 0.66 0.73 0.69 | 1.07 1.04 0.98 | 1.51 1.42 1.47 | 1.49 1.34 1.40 | 1.91 1.81 1.76 | 1.69 1.94 1.58 | 1.33 1.63 1.36 |
+| after | 0.64 0.67 0.72 | 0.90 0.95 0.87 | 1.45 1.35 1.53 | 1.27 1.17 1.27 | 1.69 1.60 1.58 | 1.36 1.34 1.38 | 0.99 1.43 1.29 |
+| Halo on five, Fortran, after | 1.86 | 2.33 | 1.95 | 1.89 | 2.82 | 2.28 | 2.00 |
+| Allreduce, likewise | 0.75 | 1.06 | 1.52 | 1.26 | 1.43 | 1.18 | 1.01 |
+
+**The allreduce misses 1.15 at most sizes.** It is made of the same transfers: each rank logs nearly twice the operand, at 730 us for a MiB while the log grows, which is half of Open MPI's whole time for 1 MiB (*calculated*).
+
+**ROMS misses its target too,** which was MPICH's time. On `5x4` it took 1.35, 1.27 and 1.26, and in earlier runs with protection off 0.99 and 0.94. So the transport is not the cause, and the sum and the cipher are under 2% of its profile.
+That cost was not apportioned on the quiet computer. On a busy one, a run of 16 s against 11 s with protection off lost about 0.75 s at its start, as much at its first checkpoint, and 0.5 s in writing its files. Clearing new pages had 6% of its samples.
+Its runs are short, so the start and the log's growth weigh more than in a real job. No limit is known to stand in the way.
+
 | Rejected | Why |
 |---|---|
 | Streaming stores for what is lent | a tenth at some sizes and nothing at others, for a wider interface between the engine and its port |
