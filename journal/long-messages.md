@@ -178,7 +178,7 @@ The benchmark also flatters its peer within a machine: its buffers never change,
 The first and last pieces of a message go the old way. The pieces between were meant to go straight into the receive before too. But only those did that had piled up behind another, so none did if the receiver kept up.
 `crc_fast` multiplies 128 bits at a time unless there is AVX-512, and now 256 are. The loop also avoids `memcpy`, which on a Zen 4 took 5 to 20 times as long where the target lay 4 bytes after the source in its page.
 
-These are microseconds, in two runs of `bench/messages --sizes ...` with growing logs. The variants are switches in [one patch](patches/log-past-the-cache.patch). Each row adds to the one that it names.
+These are microseconds, in two runs of `bench/messages --sizes ...` with growing logs. The variants are switches in [one patch](patches/log-past-the-cache.patch), which applies to 9bb36cd9. Each row adds to the one that it names.
 Open MPI was timed anew for the old code, and differed from itself by up to a quarter, so **a difference under a tenth is not established.**
 
 | | | 9,000 B | 23,000 B | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
