@@ -23,7 +23,8 @@ impl Reservation {
     pub fn wait_for(ranks: usize) -> Reservation {
         let all = RANKS_PER_CORE * cores();
         let wanted = ranks.min(all);
-        *RETURNED.wait_while(TAKEN.lock().unwrap(), |taken| *taken + wanted > all).unwrap() += wanted;
+        *RETURNED.wait_while(TAKEN.lock().unwrap(), |taken| wanted > 0 && *taken + wanted > all).unwrap() +=
+            wanted;
         Reservation(wanted)
     }
 }
