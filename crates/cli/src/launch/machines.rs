@@ -18,19 +18,29 @@ pub fn site(options: &MachineOptions, before: Site) -> Result<Site> {
         true => "the machines of --machines are all within this computer",
         false => "under Slurm, daemons are started with srun",
     };
-    let names_launcher = options.launcher.is_some() || options.launcher_exec.is_some();
-    for (option, is_idle) in [
-        ("--launcher", names_launcher && (is_simulated || is_slurms)),
-        ("--interface", options.interface.is_some() && is_simulated),
-    ] {
-        is_idle.then(|| say(format_args!("warning: {option} has no effect: {instead}")));
-    }
+    warn_of_idle(options, is_simulated || is_slurms, is_simulated, instead);
     let launcher = remote::launcher(options, before.launcher)?.filter(|_| !is_simulated && !is_slurms);
     let interface = network::interface(options, before.interface)?.filter(|_| !is_simulated);
     if let Some(interface) = interface.as_ref().filter(|_| std::env::var_os(network::SUFFIX).is_some()) {
         say(format_args!("warning: {} has no effect: the job uses {interface}", network::SUFFIX));
     }
     Ok(Site { launcher, interface, ..before })
+}
+
+/// Warns of `--launcher` and of `--interface`, if each is given and has no effect.
+pub fn warn_of_idle(
+    options: &MachineOptions,
+    is_launcher_idle: bool,
+    is_interface_idle: bool,
+    instead: &str,
+) {
+    let names_launcher = options.launcher.is_some() || options.launcher_exec.is_some();
+    for (option, is_idle) in [
+        ("--launcher", is_launcher_idle && names_launcher),
+        ("--interface", is_interface_idle && options.interface.is_some()),
+    ] {
+        is_idle.then(|| say(format_args!("warning: {option} has no effect: {instead}")));
+    }
 }
 
 /// `ranks` tells which nodes of an allocation are left over. `random` chooses the addresses and ports
@@ -61,12 +71,9 @@ pub fn founders(
     let (mut founders, order) = match listed_hosts(options)?.or(allocated) {
         Some(listed) => (on_hosts(&listed.hosts, site, address::port(random))?, listed.order()),
         None => {
-            if site.launcher.take().is_some()
-                && options.launcher.as_ref().or(options.launcher_exec.as_ref()).is_some()
-            {
-                say(
-                    "warning: --launcher has no effect: no hosts are named, so the job runs on this computer",
-                );
+            site.launcher = None;
+            if options.machines.is_none() {
+                warn_of_idle(options, true, true, "no hosts are named, so the job runs on this computer");
             }
             let machines = options.machines.unwrap_or(1);
             (on_loopback(machines, options.spare_count(), options.racks, random)?, Order::default())

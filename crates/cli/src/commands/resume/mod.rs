@@ -282,6 +282,12 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
         // Machines within one computer have names that no launcher knows.
         if old.site.launcher.is_none() && hosts.iter().all(|host| host.address.ip().is_loopback()) {
             site.launcher = None;
+            machines::warn_of_idle(
+                on,
+                true,
+                true,
+                "the job goes on within this computer. Name hosts with --hosts",
+            );
         } else if site.interface != old.site.interface {
             network::move_onto_interface(&site, &mut hosts)?;
         }
