@@ -71,3 +71,16 @@ fn a_job_whose_machines_lack_the_adapter_does_not_start_and_names_the_cause() {
         format!("run {PAIRS} {} --adapter mlx5_0:2 --job other -- {}", over_verbs(), program.path.display());
     job.assert_refuses(&run, "there is no adapter or port called mlx5_0:2");
 }
+
+#[test]
+fn long_messages_get_a_wide_window_and_a_damaged_record_costs_only_its_lane() {
+    let options = format!("-n 2 --machines 3 --slots 1 -k 2 --log-memory 128MiB {}", over_verbs());
+    let mut cluster = Cluster::run(&options, &Program::new("lanes.c", "mesh 600000"));
+    let is_wide =
+        |now: &Status| now.machines.iter().filter_map(|it| it.verbs.as_ref()).any(|it| it.wide_lanes > 0);
+    cluster.wait_until("a wide window", is_wide);
+    let lanes = cluster.wait_for_lanes(0, 1, &Default::default());
+    cluster.damage_lanes(0).wait_for_lanes(0, 1, &lanes);
+    cluster.wait_until("another wide window", is_wide);
+    cluster.stop().assert_passed();
+}
