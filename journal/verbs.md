@@ -22,7 +22,7 @@ A restored rank closes nothing. It copies the libraries' variables back as they 
 | **Replace the addresses of 14 functions wherever the libraries' data has them** | chosen. The stand-ins are Rust, and no relocation has to be parsed |
 
 Loading itself uses the program's heap, so it must come at the same point in every incarnation, and load the same files. Hence a fixed list of drivers, whose paths the job pins like any other library's.
-A job that begins over verbs loads them before `main`. One that is resumed over verbs loads them at the end of the MPI call in which it was restored, recorded as if the program had.
+A rank loads them as its first MPI call ends, recorded as if the program had. One that began over TCP does so as the first call ends after its restore.
 The restore itself will not do: a capture may have been taken inside `malloc`, or inside the loader.
 
 ## Moving a lane, or making it anew
@@ -59,7 +59,8 @@ These are microseconds from `MPI_Send` to the end of `MPI_Recv`, in three runs o
 ## What went wrong
 
 - libibverbs has no call that tells where its drivers are, so the pattern is taken from its constants. The first search split them at zeros, and found a table of jumps in front of the string.
-- `libmpi` starts before the C library, whose `environ` is then null. The second C library inherited that, and a driver would have seen none of its variables.
+- The libraries were first loaded before `main`, like those that the program starts with. A replay from the start then diverged for a program that sends uninitialised memory, which a sample of 95 other tests over the mock showed.
+  Presumably the loader, at a time when nothing is recorded, left something of that process in blocks that it freed. Loading later mended it.
 - The first range for the annex was free in every first incarnation. After a restore, the scratch memory of captures had moved onto it.
 - After one request fails, all later ones fail as "flushed". That overwrote the cause before the daemon had read it.
 
