@@ -128,6 +128,11 @@ The costs that machines reported ran from 0.08 to 7.4 s. A machine measures agai
 
 A machine answers each call with its own figure, so one that nobody follows hears them too. What it has heard is not passed on, so a long interval reaches one hop and cannot echo. The rule is in `durability/wishes.rs`.
 
+**It mends the calm stretches only.** The same trial ran once more, on other machines, whose typical step took 106 ms against 67. After the last loss, all machines captured together every 26 to 36 s, where they had done so every 10 to 15 s.
+The shortest interval was 36 s against a median of 45, where it had been 16 against 36. But while a machine was lost every 35 s, captures still came about every 10 s.
+Restarted ranks owe one, a spare makes one call before it hears any wish, and a recovery discards the measurement under way. Those three were not told apart.
+The answer was right again. The run took 317 s against 221, so it shows no gain in time, and its limit cut off the report of its phases.
+
 ## The rules, as built
 
 **The interval** follows the *cost* C of a checkpoint, which is its pause and the progress that the ranks lose to its storing, and its *length* D, from the capture until it is durable. Until one has been timed,

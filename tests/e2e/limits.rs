@@ -76,9 +76,10 @@ fn a_command_is_not_killed_by_its_limit_on_the_size_of_files() {
     job.finish();
 }
 
+/// A rank's first capture maps 5 MB once, which must not fall between the program's two looks at its size.
 #[test]
 fn commands_leak_no_memory() {
-    let mut job = Job::run("-n 2", &Program::new("limits.c", "commands"));
+    let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("limits.c", "commands"));
     job.tell("stop");
     job.finish();
 }
