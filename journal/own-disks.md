@@ -54,10 +54,21 @@ An independent tester then got a missing file and code 0 in five more ways:
 
 The aim was 450 lines in place of 1,239. The code in the rank's library is about 600, and the lists and the daemon's part add as many.
 
+## The attributes of directories
+
+A change to the mode, owner or times of a directory or a link was not listed, so a moved rank missed it, with exit code 0. It is now listed as a *mark*: digests of the attribute and of its value.
+A look at that name's status leaves a doubt if a mark from another disk, or from another group, differs from the group's own on this one.
+
+| Rejected | Why |
+|---|---|
+| List the directory as written | All below it would be lost, which halts every job that unpacks its input with `tar` |
+| Halt | A wrapper's `test -d` is such a look, and cannot be told from one that matters |
+| Let any new mark replace a lost one | Two groups that share a computer, or the halves of one that is parted, would hide each other's changes. So values are compared |
+| Never doubt `tar`, `cp` or `chmod` | `cp -a` and `chmod +x` pass on what they see. An exemption for a wrapper that unpacks again proved needless: one that has changed files is restored, and never starts afresh |
+
 ## Still open
 
-A change to a directory's attributes is not listed, so a moved rank misses it, with exit code 0. To list the directory as written would make all below it lost, and so halt every job that unpacks its input with `tar`.
-It needs an entry of its own, which halts only a look at that directory's status. Even that halts a wrapper's `test -d`, so a doubt may serve better.
+The times that the kernel gives a directory as names come and go are no marks. A directory that is made again has those of that moment.
 
 The lists only grow. A command of a restarted rank that touches an own disk reads its group's lists once, so a job that makes
 millions of files there slows its commands down.

@@ -100,10 +100,20 @@ fn a_change_through_a_descriptor_that_only_reads_is_not_missed() {
 }
 
 #[test]
-#[should_panic(expected = "its mark is missing")]
-fn known_issue_a_moved_rank_does_not_miss_a_change_to_the_attributes_of_a_directory() {
-    let steps = "2:mkdir:/mnt/d 2:run:'chmod 700 /mnt/d; touch -d @7 /mnt/d' *:wait:go 2:marked:/mnt/d";
-    assert_says(SPARE, PLAIN, steps, "lose b; finish", &[]);
+fn a_moved_rank_does_not_miss_a_change_to_the_attributes_of_a_directory() {
+    let by_command = "2:run:'chmod 700 /mnt/d; touch -d @7 /mnt/d'";
+    for change in [by_command, "2:open:/mnt/d 2:mark:fchmod 2:close:"] {
+        let steps = format!("2:mkdir:/mnt/d {change} *:wait:go 2:marked:/mnt/d");
+        assert_says(SPARE, PLAIN, &steps, "lose b; finish", &["has examined /mnt/d, whose mode", "exit 1"]);
+    }
+}
+
+#[test]
+fn a_job_that_unpacks_its_input_on_an_own_disk_survives_a_move() {
+    let pack = "mkdir -p d/e; echo 7 >d/e/f; chmod 700 d; tar -cf input.tar d";
+    let wrapper = r#"own=/mnt/$REGROW_RANK; mkdir -p $own; tar -xf input.tar -C $own; "$@"; rm -r $own"#;
+    let steps = "*:wait:go 2:read:/mnt/2/d/e/f";
+    assert_says_after(pack, SPARE, wrapper, steps, "lose b; finish", &["read 7", "exit 0"]);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod aliases;
 mod election;
+mod marks;
 
 pub use aliases::with_aliases;
 pub use election::Election;
@@ -151,7 +152,8 @@ fn examined(fd: RawFd) -> Vec<(Vec<u8>, Use)> {
     let is_input = fd >= 0
         && rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::WRONLY))
         && system_of(borrow(fd)).is_ok_and(is_own_disk)
-        && rustix::fs::fstat(borrow(fd)).is_ok_and(|it| it.st_mode & S_IFMT == S_IFREG);
+        && rustix::fs::fstat(borrow(fd))
+            .is_ok_and(|it| matches!(it.st_mode & S_IFMT, S_IFREG | S_IFDIR | S_IFLNK));
     Vec::from_iter(is_input.then(|| (path_of(fd), Use::Read)))
 }
 
@@ -274,13 +276,11 @@ pub(super) fn refusal(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option
     for (path, how) in uses(call) {
         // The path of a directory is asked about as that of a name in it, since it may be the top of a disk.
         let is_own = || viewer(board).disk_of(&join(&path, b"-")).is_some();
-        if counts(&path)
-            && !is_in_system(&path)
-            && !path.starts_with(b"/sys/")
-            && is_own()
-            && let refusal @ Some(_) = why_missed(board, &path, how)?
-        {
-            return Ok(refusal);
+        if counts(&path) && !is_in_system(&path) && !path.starts_with(b"/sys/") && is_own() {
+            if let refusal @ Some(_) = why_missed(board, &path, how)? {
+                return Ok(refusal);
+            }
+            marks::doubt_if_missed(board, call, &path)?;
         }
     }
     Ok(None)
@@ -331,6 +331,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
         (Op::Open { flags, .. }, Some(S_IFREG)) if flags & (O_EXCL | O_WRONLY) == O_WRONLY => Change::Written,
         (Op::Edit(_, Edited::Length(0)), Some(S_IFREG)) => Change::Made { is_new: false },
         (Op::Edit(..), Some(S_IFREG)) => Change::Written,
+        (Op::Edit(_, edited), Some(S_IFDIR | S_IFLNK)) if is_attribute => marks::change(call, edited),
         (Op::Make(_, Made::Directory { mode }), None | Some(S_IFDIR)) => Change::Directory {
             mode: status(&path).map_or(mode, |it| it.st_mode & 0o7777),
             is_new: kind.is_none(),
@@ -412,7 +413,7 @@ pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result
             let list = || append(board, cut, changes(call, place, &viewer(board)));
             Election::of(board, call).map_or_else(list, |_| Ok(()))
         }
-        None => Ok(()),
+        None => marks::list_through_descriptor(board, cut, call),
     }
 }
 
@@ -441,10 +442,12 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     if !board.lists_own_disks() {
         return;
     }
-    let attempt = |_| match (refusal(board, call)?, call.changed_descriptor()) {
-        (None, Some(fd)) => list_written(board, board.cut(), fd).map(|()| None),
-        (None, None) => list(board, board.cut(), call).map(|()| None),
-        (refusal, _) => Ok(refusal),
+    let attempt = |_| {
+        if let refusal @ Some(_) = refusal(board, call)? {
+            return Ok(refusal);
+        }
+        call.changed_descriptor().map_or(Ok(()), |fd| list_written(board, board.cut(), fd))?;
+        list(board, board.cut(), call).map(|()| None)
     };
     // A daemon that is asked for a lease tells the user that the job directory is away.
     let await_directory = |errno: &Errno| {
@@ -474,7 +477,9 @@ mod tests {
         for number in [SYS_chmod, SYS_utimes, SYS_futimesat, SYS_chown, SYS_setxattr, SYS_removexattr] {
             assert_eq!(listed(number, "link", 0), [(at("file").into(), Change::Written)], "{number}");
         }
-        assert_eq!(listed(SYS_lchown, "link", 0), []);
+        assert!(
+            matches!(&listed(SYS_lchown, "link", 0)[..], [(it, Change::Marked(_))] if it.ends_with(b"/link"))
+        );
         assert_eq!(listed(SYS_mknod, "new", 0o600), [(at("new").into(), Change::Made { is_new: true })]);
         assert_eq!(listed(SYS_mknod, "new", S_IFIFO), []);
     }

@@ -19,9 +19,11 @@
 
 mod aliases;
 mod authors;
+mod marks;
 
 pub use aliases::plain_name;
 pub use authors::{Author, Standing};
+pub use marks::Mark;
 
 use crate::frames::{frame, frames};
 use crate::identity::{OWN_DISK_NAMES, is_on_glusterfs, is_own_disk, is_shared, refresh};
@@ -63,6 +65,8 @@ pub enum Change {
     PutBack,
     /// The lost file of that name is known by this one from now on.
     AliasOf(Vec<u8>),
+    /// An attribute is set of something that is no regular file.
+    Marked(Mark),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,6 +178,8 @@ pub struct Lists {
     own: Names,
     /// Other groups' names on this computer.
     foreign: Names,
+    /// The group's, and those of others on this computer.
+    marks: marks::Marks,
     /// The groups in the order in which they first came to this computer, each with the latest leg in which it did.
     arrivals: Vec<(u32, u32)>,
     /// Digests of the names that the group has ever changed here, and of the new files that each other group has made.
@@ -385,8 +391,9 @@ impl Lists {
         };
         let kept = Vec::from_iter(self.own.iter().filter(is_kept).map(|(path, _)| path.clone()));
         // It holds whichever archive a later leg goes on from.
-        kept.iter()
-            .try_for_each(|path| self.list(path, Change::Made { is_new: false }, cut.saturating_sub(1)))
+        let cut = cut.saturating_sub(1);
+        kept.iter().try_for_each(|path| self.list(path, Change::Made { is_new: false }, cut))?;
+        if is_users { self.keep_marks(computer, cut) } else { Ok(()) }
     }
 
     /// Comes before the change. If the group may have moved, the lists must have been followed.
@@ -414,7 +421,7 @@ impl Lists {
             | Change::AliasOf(_) => Ok(()),
             Change::Removed => note(path, true),
             Change::RenamedFrom(from) => note(&from, true).and_then(|()| note(path, false)),
-            Change::Made { .. } | Change::Written | Change::PutBack => note(path, false),
+            Change::Made { .. } | Change::Written | Change::PutBack | Change::Marked(_) => note(path, false),
         }
     }
 
@@ -463,7 +470,7 @@ impl Lists {
                 Some(arrival) => arrival.1 = leg,
                 None => self.arrivals.push((group, leg)),
             },
-            Event::Changed { change: Change::Linked | Change::Noticed, .. } => {}
+            Event::Changed { change: Change::Linked | Change::Noticed | Change::Marked(_), .. } => {}
             Event::Changed { path, .. } if group == self.viewer.group => {
                 _ = self.changed_here.insert(digest_of(path))
             }
@@ -535,6 +542,12 @@ impl Lists {
                     |mounts: &Mounts| upwards(&path).find_map(|it| mounts.get(it)) == Some(&true);
                 let disk =
                     if disk == BESIDE_JOB && self.mounts.values().any(is_unshared) { host } else { disk };
+                if is_own || host == self.viewer.host && disk != BESIDE_JOB {
+                    self.marks.apply(group, disk, &path, &change);
+                }
+                if let Change::Marked(_) = change {
+                    return;
+                }
                 let name = Name { kind: Kind::File, disk, host, is_new: false, order, seconds, author };
                 let (other, is_here) =
                     (if is_own { &mut self.foreign } else { &mut self.own }, host == self.viewer.host);
@@ -735,7 +748,7 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
         Change::Directory { mode, is_new: is_absent } => {
             Name { kind: Kind::Directory { mode }, is_new: is_new(is_absent), ..now }
         }
-        Change::Gone | Change::Linked | Change::Noticed | Change::AliasOf(_) => return,
+        Change::Gone | Change::Linked | Change::Noticed | Change::AliasOf(_) | Change::Marked(_) => return,
         Change::PutBack => Name { author: after(old), ..now },
         Change::Written if old.is_some_and(|old| old.disk != now.disk) => {
             Name { disk: NOWHERE, author: after(old), ..now }

@@ -71,6 +71,11 @@ impl Session<'_> {
     pub(crate) fn await_lease_for(&mut self, call: Syscall, is_on_server: bool) {
         match call.changed_descriptor() {
             _ if is_on_server => {}
+            // That of a directory is listed as a change by its name is.
+            Some(fd) if matches!(call.op(), regrow_sys::Op::Edit(..)) => {
+                self.list_before_change(fd);
+                self.list_in_inventory(call);
+            }
             Some(fd) => self.list_before_change(fd),
             None => self.list_in_inventory(call),
         }
