@@ -43,7 +43,7 @@ impl Cores {
     ///
     /// Being woken costs as much as a whole exchange, and delays every rank that waits for this one. But on shared cores,
     /// whatever only looks keeps the scheduler from seeing where there is room.
-    fn rank_spin(self) -> Duration {
+    pub fn rank_spin(self) -> Duration {
         match self {
             Cores::ToSpare | Cores::OneForEachRank => Duration::from_millis(5),
             Cores::Shared => Duration::from_micros(200),

@@ -260,8 +260,12 @@ impl DaemonEnd {
 
     /// Says how long the rank should look for what it waits for, before it sleeps, and which core is its own.
     pub fn set_cores(&self, spin: Duration, own_core: Option<u32>) {
-        self.header().from_daemon.spin.store(spin.as_micros() as u32, Relaxed);
+        self.set_spin(spin);
         self.header().from_daemon.own_core.store(own_core.map_or(0, |core| core + 1), Relaxed);
+    }
+
+    pub fn set_spin(&self, spin: Duration) {
+        self.header().from_daemon.spin.store(spin.as_micros() as u32, Relaxed);
     }
 
     pub fn post_signal(&mut self, kind: usize, leg: u32, count: u32) {

@@ -7,6 +7,7 @@
 mod budgets;
 mod captures;
 mod cost;
+mod crowding;
 mod demand;
 mod memory;
 mod movers;
@@ -23,6 +24,7 @@ use crate::rank_process::RankProcess;
 use crate::staging::private_bytes;
 use budgets::Budgets;
 use cost::{CostMeter, Costs, Progress};
+use crowding::Crowding;
 use demand::Demand;
 use memory::Store;
 use movers::Movers;
@@ -67,6 +69,7 @@ pub struct Tuner {
     next_look_at_store: Time,
     budgets: Budgets,
     movers: Movers,
+    crowding: Crowding,
     demand: Demand,
     peaks: Peaks,
     shortages: Shortages,
@@ -89,6 +92,7 @@ impl Tuner {
             next_look_at_store: now,
             budgets: Budgets::default(),
             movers: Movers::default(),
+            crowding: Crowding::default(),
             demand: Demand::default(),
             peaks: Peaks::default(),
             shortages: Shortages::default(),
@@ -117,7 +121,9 @@ impl Tuner {
         }
         self.movers.watch_logs(state, now);
         self.kept_reads.tick(machine, state, now);
-        if let Some(sample) = self.measure(state, view, now) {
+        let displaced = self.displaced(state);
+        self.choose_spin(displaced, state, now);
+        if let Some(sample) = self.measure(displaced, state, view, now) {
             self.learn(sample, state);
         }
         if let Some(outcome) = self.look_at_store.as_ref().and_then(Pending::poll) {
@@ -224,18 +230,38 @@ impl Tuner {
         }
     }
 
-    fn measure(&mut self, state: &DaemonState, view: &View, now: Time) -> Option<Sample> {
+    /// For how long the daemon has had the average rank's core, unless its work is elsewhere.
+    fn displaced(&self, state: &DaemonState) -> Duration {
+        let total: Duration = match self.movers.are_confined {
+            true => Duration::ZERO,
+            false => clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        };
+        total / state.rank_processes.len() as u32
+    }
+
+    fn choose_spin(&mut self, displaced: Duration, state: &DaemonState, now: Time) {
+        let is_checkpointing = !self.movers.are_confined
+            && state.cores == Cores::OneForEachRank
+            && state.rank_processes.values().any(|it| it.pinned.is_some());
+        let is_crowded = self.crowding.is_crowded(is_checkpointing, displaced, now);
+        let spin = if is_crowded { Duration::ZERO } else { state.cores.rank_spin() };
+        state.rank_processes.values().for_each(|it| it.link.set_spin(spin));
+    }
+
+    fn measure(
+        &mut self,
+        displaced: Duration,
+        state: &DaemonState,
+        view: &View,
+        now: Time,
+    ) -> Option<Sample> {
         // What the ranks lose to a failure is not the checkpoint's doing.
         if view.state != JobState::Running || !view.suspects.is_empty() {
             self.meter = CostMeter::default();
             return None;
         }
         let paused = Duration::from_micros(state.totals.waits.of(Cause::Checkpoints));
-        let displaced = match self.movers.are_confined {
-            true => Duration::ZERO,
-            false => clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
-        };
-        let [paused, displaced] = [paused, displaced].map(|total| total / state.rank_processes.len() as u32);
+        let paused = paused / state.rank_processes.len() as u32;
         let is_storing = state.rank_processes.values().any(|it| it.pinned.is_some());
         self.meter
             .read(Progress { at: now, deliveries: state.totals.deliveries, paused, displaced }, is_storing)
