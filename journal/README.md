@@ -78,6 +78,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [One pass over a checkpoint](one-pass.md) | one thread feeds all shares while a stripe is in its cache, and blocks are still encrypted for each connection |
 | [Checkpoints in memory](checkpoints-in-memory.md) | copies stay in a pool of pages where they fit, and the store takes the rest |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
+| [What a checkpoint costs on full cores](cost-on-full-cores.md) | ranks do not spin during a deposit. Memory and TCP are the limit, and cheaper copies gained nothing |
 | [Movers](movers.md) | deposits keep to spare CPUs, or else to common beats, and share one limit that keeps a link's queue short |
 | [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |

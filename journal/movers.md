@@ -113,7 +113,25 @@ That is one run, and with protection off the same network sank from 450 steps a 
 
 So a mean rate below the link's is not enough there. The likely cause, which was not confirmed: that network is one process on each machine, with packets of 60,000 bytes, and the kernel sends two at a time.
 Each burst holds the link for 0.6 ms, whatever the rate. Some 40 connections are paced without regard to each other, so their bursts collide, and a step of 2.7 ms waits for the worst queue of any machine.
-The next thing to try is one pacer for the machine, which gives its connections short writes in turn. That needs a wakeup for each write, and so a spare core.
+
+### One pacer for the machine
+
+So each write was given a turn on one clock for the whole machine, and marked so that the kernel would not join it to the next ([the patch](patches/one-pacer.patch), on eabd8d7e).
+The network's pace wanders too much to compare runs. So one job of six ranks of 128 MiB on each of nine machines took 18 checkpoints, 20 s apart, and went through five ways in turn. Each machine sent 0.9 GiB for one.
+
+    bench/scale pack KIT ADDRESSES --machines 9 --rack 1 --ranks 6 --state 128 --flags '--checkpoint-every 20s' --steps noise=90000 --only noise-on
+
+| | Seconds lost, against the pace on either side | Seconds until the last machine had sent |
+|---|---|---|
+| **The kernel paces each connection, as before** | 4.0 for the job's first; 3.0, 1.3, 1.0 | 7.5; 5.0, 4.5, 5.0 |
+| The same in bursts of 16 KB | 5.2, 2.7, 2.4, 2.5 | 7.5, 4.5, 5.5, 5.5 |
+| One pacer, with 16 KB | 5.2, 4.2, 2.7, 3.9 | 8.0, 8.0, 5.5, 5.5 |
+| One pacer, with 44 KB | 3.2, 3.0, 3.2 | 4.5, 5.5, 6.0 |
+| No limit | 3.2, 1.6, 2.6 | 4.5, 3.5, 4.5 |
+
+**The guess was wrong: shorter bursts lose more.** That network is a process on each machine, so its limit is most likely its work for each packet, which deposits and halos share however they are spaced.
+The old way was kept. Deposits take 1.15 times as long under it as with no limit, which meets that target. **What stops the other is the bytes.** Even the best checkpoint lost a fifth of its length,
+and ranks of 1 GiB need 40 s of such a link, which makes 8 s. No network with a real switch could be had.
 
 ## What stands in the way
 

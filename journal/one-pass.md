@@ -54,7 +54,7 @@ Deposits within one computer were meant to use Reno already. But a socket that h
 | Now, on 30 cores; one run | 84, 229, 176 | 3 | 2.70 |
 
 **The aim of 1.2 s for a GiB is met by five vaults alone, and not by this job, and nor is that of 0.45 s lost.** Its figure also has the event loops, and the new pages of two checkpoints in three.
-That does not explain a factor of two. The guesses are the bandwidth of memory, and that the 32 CPUs are 16 cores. No profile was taken on that computer, and that is the next step.
+That does not explain a factor of two. The guesses are the bandwidth of memory, and that the 32 CPUs are 16 cores. [Both were right](cost-on-full-cores.md#the-limit), as far as can be told from inside a virtual machine.
 
 Small sockets keep the bytes in the caches, and gained about a tenth in all six later checkpoints. They were left out: they help only within one computer, and would starve a holder that sleeps until a beat.
 

@@ -160,3 +160,16 @@ The two builds ran by turns on a quiet computer, each beside Open MPI.
 **That is no clear gain, and the slowest steps are a little worse.** By other runs' figures, six checkpoints on full cores cost about 6 s and the stall about 11, which is all of the 9 to 16 s by which Regrow was behind.
 So three things stand in the way: a [checkpoint](one-pass.md#a-whole-job) still takes 1 s of the ranks' cores, replay is hardly quicker than the first run, and [steps](short-path.md) are no quicker than Open MPI's.
 To reach 0.8, the steps alone would have to be well below that.
+
+### The least that one loss can cost
+
+This is *calculated*, as the mean over all moments of the loss. A loss costs 3.45 s of detection, 1 s for the restore and for repairs beside the replay, and a part of the work since the last checkpoint.
+
+| Seconds added to a run of | 90 s | 150 s |
+|---|--:|--:|
+| Checkpoints of 1.2, 1.0 and then 0.8 s, a replay of 0.63, and [the interval as it is chosen](choosing-the-interval.md#the-rules-as-built) | 16.4 | 19.5 |
+| The same at the best fixed interval, of 13 and 19 s | 14.5 | 17.2 |
+| The limits: [checkpoints of 0.34 s](cost-on-full-cores.md#the-limit), a replay of 0.55, which is the program's arithmetic, and 3 s of detection alone | 8.8 | 10.5 |
+
+**So even at every limit a run of 150 s takes 1.07 of its own steps, and the target of 0.95 needs steps that take 0.88 of Open MPI's.** As it is, they would have to take 0.82.
+The rule for the interval is 2 s from the best. It does not know that exactly one loss will come, and to tell it so would only fit it to this benchmark.
