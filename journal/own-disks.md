@@ -66,6 +66,8 @@ A look at that name's status leaves a doubt if a mark from another disk, or from
 | Let any new mark replace a lost one | Two groups that share a computer, or the halves of one that is parted, would hide each other's changes. So values are compared |
 | Never doubt `tar`, `cp` or `chmod` | `cp -a` and `chmod +x` pass on what they see. An exemption for a wrapper that unpacks again proved needless: one that has changed files is restored, and never starts afresh |
 
+A directory was also made again with the mode that `mkdir` had asked for, less the umask of whichever process needed it. The lists now have the mode that it got.
+
 ## Still open
 
 The times that the kernel gives a directory as names come and go are no marks. A directory that is made again has those of that moment.

@@ -109,6 +109,12 @@ fn a_moved_rank_does_not_miss_a_change_to_the_attributes_of_a_directory() {
 }
 
 #[test]
+fn a_directory_is_made_again_with_its_first_mode_whatever_the_umask() {
+    let steps = "2:run:'umask 077; mkdir /mnt/d; umask 0; mkdir /mnt/e' *:wait:go 2:run:'echo $(stat -c %a /mnt/d /mnt/e)'";
+    assert_says_after("umask 022", SPARE, PLAIN, steps, "lose b; finish", &["700 777", "exit 0"]);
+}
+
+#[test]
 fn a_job_that_unpacks_its_input_on_an_own_disk_survives_a_move() {
     let pack = "mkdir -p d/e; echo 7 >d/e/f; chmod 700 d; tar -cf input.tar d";
     let wrapper = r#"own=/mnt/$REGROW_RANK; mkdir -p $own; tar -xf input.tar -C $own; "$@"; rm -r $own"#;

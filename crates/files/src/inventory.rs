@@ -22,7 +22,7 @@ use regrow_sys::process::{is_command, real_pid, sleep};
 use regrow_sys::procfs::{self, path_of};
 use regrow_sys::{Edited, End, Made, Op, Place, Syscall, Target, Transfer, at, borrow, halt_by, role};
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
-use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
+use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer, heeds_umask};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
@@ -297,6 +297,14 @@ fn is_vain_removal(is_for_directory: bool, path: &[u8]) -> bool {
     }
 }
 
+/// The bits that a new name at `path` would lack. The call that reads the umask would also set it, for every thread.
+fn umask_for(path: &[u8]) -> u32 {
+    let status = procfs::read_at(b"/proc/thread-self/status");
+    let line = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"Umask:\t"));
+    let umask = line.and_then(|it| u32::from_str_radix(str::from_utf8(it).ok()?, 8).ok());
+    umask.filter(|_| heeds_umask(path)).unwrap_or(0)
+}
+
 /// What a call that names a file is about to change. A change that is bound to fail must not be listed, since a name would
 /// pass for replaced or deleted.
 fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change)> {
@@ -333,7 +341,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
         (Op::Edit(..), Some(S_IFREG)) => Change::Written,
         (Op::Edit(_, edited), Some(S_IFDIR | S_IFLNK)) if is_attribute => marks::change(call, edited),
         (Op::Make(_, Made::Directory { mode }), None | Some(S_IFDIR)) => Change::Directory {
-            mode: status(&path).map_or(mode, |it| it.st_mode & 0o7777),
+            mode: status(&path).map_or_else(|| mode & !umask_for(&path), |it| it.st_mode & 0o7777),
             is_new: kind.is_none(),
         },
         (Op::Link { from, .. }, None) => {

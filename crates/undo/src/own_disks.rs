@@ -237,6 +237,11 @@ fn exists(path: &[u8]) -> bool {
     fs::lstat(path).is_ok()
 }
 
+/// Whether the umask applies to a new name at `path`. A default ACL of its directory would take its place.
+pub fn heeds_umask(path: &[u8]) -> bool {
+    above(path).next().is_none_or(|it| fs::getxattr(it, c"system.posix_acl_default", &mut [0; 0]).is_err())
+}
+
 fn unless(harmless: Errno, result: Result<()>) -> Result<()> {
     result.or_else(|errno| if errno == harmless { Ok(()) } else { Err(errno) })
 }
@@ -664,6 +669,11 @@ impl Lists {
                 && self.loss(path) == Some(Loss::Elsewhere(name.kind))
                 && fs::mkdir(&path[..], Mode::from_raw_mode(mode)).is_ok()
             {
+                // This process may have another umask than the one that made it first.
+                let made = fs::lstat(&path[..])?.st_mode;
+                if made & 0o777 != mode & 0o777 && heeds_umask(path) {
+                    fs::chmod(&path[..], Mode::from_raw_mode(made & 0o7000 | mode & 0o777))?;
+                }
                 self.list(path, Change::Directory { mode, is_new: true }, cut)?;
             }
         }
