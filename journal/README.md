@@ -56,6 +56,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [The cycle counter](cycle-counter.md) | `rdtsc` is rewritten, and not trapped, and shows the job's time |
 | [OpenMP's sums and timers](sums-and-timers.md) | a compare-and-swap of reals is diverted and ordered, a hot one is let go, and a thread's readings are known by their region |
 | [`MPI_THREAD_MULTIPLE`](thread-multiple.md) | one thread at a time in a recorded order, and a wait that steps aside |
+| [Open MPI's ABI, and the standard's](other-abis.md) | each entry point has a generated twin that translates its arguments |
 | [The order of threads](order-of-threads.md) | notes say who printed, entered a section or took work next, and hold second threads' random numbers |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
 | [Time that replay loses](lost-time.md) | each reading that replay adds in a parallel region is a doubt |

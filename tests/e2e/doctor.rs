@@ -85,8 +85,8 @@ fn a_real_fortran_model_passes() {
 fn what_is_wrong_with_a_program_is_named() {
     let clinic = Clinic::new();
     clinic.shell(
-        "for name in libmpi.so.40 libcuda.so.1; do cc -shared -Wl,-soname,$name -o $name tide.c; done
-         cc -shared -Wl,--no-as-needed,-rpath,$PWD -o libsolver.so tide.c libmpi.so.40
+        "for name in libmpi.so.20 libcuda.so.1; do cc -shared -Wl,-soname,$name -o $name tide.c; done
+         cc -shared -Wl,--no-as-needed,-rpath,$PWD -o libsolver.so tide.c libmpi.so.20
          echo 'int MPI_Future(void) { return 0; }' >future.c; cc -shared -o libfuture.so future.c",
     );
     let linking = |library| format!("-Wl,--no-as-needed,-rpath,$PWD -L. -l:{library}");
@@ -95,7 +95,7 @@ fn what_is_wrong_with_a_program_is_named() {
     clinic.build("MPI_Session_init(); MPI_Comm_spawn(); socket(); shm_open();", &linking("libcuda.so.1"));
     let warned = ["MPI_Session_init", "MPI_Comm_spawn", "network socket", "shared memory", "libcuda"];
     finds(&warned.map(|words| ("warning program", words)));
-    clinic.build("", &linking("libmpi.so.40"));
+    clinic.build("", &linking("libmpi.so.20"));
     finds(&[("FATAL job", "Open MPI")]);
     clinic.build("", &linking("libsolver.so"));
     finds(&[("FATAL program", "Open MPI")]);

@@ -60,6 +60,7 @@ mod multiple;
 mod odd_files;
 mod old_releases;
 mod open_bugs;
+mod other_abis;
 mod other_ways;
 mod output;
 mod own_calls;

@@ -349,7 +349,9 @@ impl Job {
         let runs = |rank: &crate::Rank| {
             let Some(process) = rank.pid.and_then(Process::find) else { return false };
             let maps = process.read("maps");
-            let foreign = maps.lines().find(|line| line.contains("/libmpi") && !line.contains(regrow));
+            // A program that was built for Open MPI has that library behind Regrow's.
+            let is_other = |line: &&str| !line.contains(regrow) && !line.contains("/libmpi.so.40.");
+            let foreign = maps.lines().filter(|line| line.contains("/libmpi")).find(is_other);
             assert_eq!(foreign, None, "rank {} has loaded another MPI", rank.rank);
             // A fault that is aimed at it would find it gone.
             let is_leaving = status.moving.iter().any(|it| it.rank == rank.rank) && !process.is_stopped();

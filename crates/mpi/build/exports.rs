@@ -3,6 +3,7 @@
 use crate::emit;
 use crate::kinds::{Integer, Kind, Width};
 use crate::table::{Call, Home, Parameter, Returns, Section};
+use crate::twins::Twin;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Binding {
@@ -62,47 +63,33 @@ pub fn fortran_manglings(prefix: &str, name: &str) -> Vec<String> {
 
 /// Exports one body under several names. They are real functions because a cdylib does not export aliases.
 pub fn export(text: &mut String, symbols: &[String], inputs: &[(String, &str)], output: &str, body: &str) {
-    export_with(text, symbols, inputs, output, body, None);
+    write_body(text, &symbols[0], inputs, output, body);
+    let (signature, names) = (signature(inputs, output), names(inputs, ""));
+    for symbol in symbols {
+        emit!(text, "#[unsafe(no_mangle)]");
+        emit!(
+            text,
+            "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{ body_of_{}({names}) }} }}",
+            symbols[0]
+        );
+    }
 }
 
-/// With a `prologue`, each name runs that first, and may be wrapped.
-fn export_with(
-    text: &mut String,
-    symbols: &[String],
-    inputs: &[(String, &str)],
-    output: &str,
-    body: &str,
-    prologue: Option<&str>,
-) {
-    let names: Vec<_> = inputs.iter().map(|(name, _)| name.as_str()).collect();
-    let inputs: Vec<_> = inputs.iter().map(|(name, rust)| format!("{name}: {rust}")).collect();
-    let (signature, names) = (format!("({}) -> {output}", inputs.join(", ")), names.join(", "));
-    let shared = format!("body_of_{}", symbols[0]);
+fn write_body(text: &mut String, symbol: &str, inputs: &[(String, &str)], output: &str, body: &str) {
+    let signature = signature(inputs, output);
     emit!(
         text,
-        "#[inline(never)] pub(super) unsafe extern \"C\" fn {shared}{signature} {{ unsafe {{ {body} }} }}"
+        "#[inline(never)] pub(super) unsafe extern \"C\" fn body_of_{symbol}{signature} {{ unsafe {{ {body} }} }}"
     );
-    for symbol in symbols {
-        // It takes any further arguments, which only a layer reads. Those in integer registers are passed on.
-        let (signature, wrapped, passed) = match symbol.as_str() {
-            "MPI_Pcontrol" => (
-                format!("({}, a: usize, b: usize, c: usize, d: usize, e: usize) -> {output}", inputs[0]),
-                format!("({}, ...) -> {output}", inputs[0]),
-                format!("{names}, a, b, c, d, e"),
-            ),
-            _ => (signature.clone(), signature.clone(), names.clone()),
-        };
-        emit!(text, "#[unsafe(no_mangle)]");
-        emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{");
-        if let Some(prologue) = prologue {
-            emit!(text, "{prologue} if let Some(wrapper) = layers::wrapper({symbol:?}) {{");
-            emit!(
-                text,
-                "return std::mem::transmute::<_, unsafe extern \"C\" fn{wrapped}>(wrapper)({passed}); }}"
-            );
-        }
-        emit!(text, "{shared}({names}) }} }}");
-    }
+}
+
+pub fn signature(inputs: &[(String, &str)], output: &str) -> String {
+    let inputs = Vec::from_iter(inputs.iter().map(|(name, rust)| format!("{name}: {rust}")));
+    format!("({}) -> {output}", inputs.join(", "))
+}
+
+fn names(inputs: &[(String, &str)], suffix: &str) -> String {
+    Vec::from_iter(inputs.iter().map(|(name, _)| format!("{name}{suffix}"))).join(", ")
 }
 
 /// One call in one binding.
@@ -126,10 +113,57 @@ impl Entry<'_> {
                 ("()", format!("fortran::report({{ {} }}, ierror)", self.with_sections()))
             }
         };
-        let prologue = self.checks("crate::abi::compilers::are_all_from_12");
-        export_with(text, &self.symbols(), &self.inputs(), output, &body, Some(&prologue));
+        write_body(text, &self.symbols()[0], &self.inputs(), output, &body);
+        self.write_names(text, output);
         if self.binding == Binding::F08 {
             self.write_checked(text, output);
+        }
+    }
+
+    /// Each may lead to a layer, or to the twin for other ABIs. So a handle is passed on as a whole word.
+    fn write_names(&self, text: &mut String, body_output: &str) {
+        let (symbols, mut inputs) = (self.symbols(), self.inputs());
+        for ((_, rust), parameter) in
+            inputs.iter_mut().zip(&self.call.parameters).filter(|_| !self.in_fortran())
+        {
+            if matches!(parameter.kind, Kind::Handle(_)) && self.by_value(parameter) {
+                *rust = "i64";
+            }
+        }
+        let gives_handle = matches!(self.call.returns, Returns::Value(Kind::Handle(_))) && !self.in_fortran();
+        let (first, output) = (&symbols[0], if gives_handle { "i64" } else { body_output });
+        let twin = match self.binding {
+            Binding::F08 => "foreign::refuse_f08".into(),
+            _ => {
+                let twin =
+                    Twin { call: self.call, symbol: first, inputs: &inputs, in_fortran: self.in_fortran() };
+                twin.write(text, output, body_output);
+                format!("twin_of_{first}")
+            }
+        };
+        let (plain, prologue) =
+            (signature(&inputs, output), self.checks("crate::abi::compilers::are_all_from_12"));
+        let (names, narrowed) = (names(&inputs, ""), names(&inputs, " as _"));
+        for symbol in &symbols {
+            // It takes any further arguments, which only a layer reads. Those in integer registers are passed on.
+            let (signature, wrapped, passed) = match symbol.as_str() {
+                "MPI_Pcontrol" => (
+                    format!("({names}: i32, a: usize, b: usize, c: usize, d: usize, e: usize) -> {output}"),
+                    format!("({names}: i32, ...) -> {output}"),
+                    format!("{names}, a, b, c, d, e"),
+                ),
+                _ => (plain.clone(), plain.clone(), names.clone()),
+            };
+            let direct = format!("body_of_{first}({narrowed}).into()");
+            // The long way is a function of its own, so that the short one saves no registers.
+            emit!(text, "#[unsafe(no_mangle)] unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{");
+            emit!(text, "#[cold] #[inline(never)] unsafe extern \"C\" fn around{signature} {{ unsafe {{");
+            emit!(text, "match layers::wrapper({symbol:?}, {twin} as *const ()) {{ None => {direct},");
+            emit!(
+                text,
+                "Some(it) => std::mem::transmute::<_, unsafe extern \"C\" fn{wrapped}>(it)({passed}) }} }} }}"
+            );
+            emit!(text, "{prologue} if layers::are_none() {{ {direct} }} else {{ around({passed}) }} }} }}");
         }
     }
 

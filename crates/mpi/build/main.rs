@@ -11,6 +11,7 @@ mod fortran_symbols;
 mod kinds;
 mod support;
 mod table;
+mod twins;
 
 use std::path::PathBuf;
 
@@ -39,6 +40,7 @@ fn main() {
     for (name, text) in [
         ("constants.rs", constants::rust(&constants)),
         ("exports.rs", exports::rust(&sections) + &fortran_symbols::rust(&constants)),
+        ("other_abis.rs", twins::rows(include_str!("../table/other_abis.txt"), &constants)),
         ("mpi.h", c_header::mpi_h(&calls, &constants)),
         ("mpif.h", fortran_modules::mpif_h(&constants)),
         ("mpi.F90", fortran_modules::mpi(&calls)),

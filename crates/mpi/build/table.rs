@@ -39,6 +39,8 @@ pub struct Parameter {
     pub name: String,
     pub kind: Kind,
     pub written: bool,
+    /// And not read.
+    pub is_only_written: bool,
     pub array: bool,
     /// One integer or handle that is written and not read, and whose address may not be null.
     pub is_result: bool,
@@ -181,7 +183,7 @@ fn parameter(text: &str) -> Parameter {
     let Some((name, kind)) = text.split_once(": ") else {
         panic!("calls.txt: expected `name: kind`, found `{text}`");
     };
-    let is_out = kind.starts_with("out ");
+    let (is_out, is_read) = (kind.starts_with("out "), kind.starts_with("inout "));
     let output = ["out ", "inout ", "optional "].iter().find_map(|direction| kind.strip_prefix(direction));
     let element = output.unwrap_or(kind).strip_suffix("[]");
     let kind = Kind::named(element.or(output).unwrap_or(kind));
@@ -190,6 +192,7 @@ fn parameter(text: &str) -> Parameter {
         is_result: is_out && element.is_none() && kind.is_scalar(),
         kind,
         written: output.is_some(),
+        is_only_written: output.is_some() && !is_read,
         array: element.is_some(),
     }
 }

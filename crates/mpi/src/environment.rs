@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 
-use crate::abi::{Buffer, Out, OutText, Slot};
+use crate::abi::objects::Object;
+use crate::abi::{Buffer, Language, Out, OutText, Slot, foreign};
 use crate::collective::{self, Channel, Link};
 use crate::comm::{Comm, Context};
 use crate::constants::*;
@@ -68,7 +69,8 @@ fn start(thread_level: i32) -> Result<()> {
 
 /// Whatever needs that library gets this one's calls, and passes them handles that mean nothing here.
 fn warn_of_other_mpi() {
-    if let Some(other) = crate::abi::objects::loaded().iter().find(|it| it.is_mpi && !it.has_own_abi()) {
+    let is_other = |it: &&Object| it.is_mpi && !it.has_own_abi() && !foreign::is_in_use();
+    if let Some(other) = crate::abi::objects::loaded().iter().find(is_other) {
         regrow_rank::warn(format!(
             "has loaded {}, which is of an MPI with another ABI. Use the builds of its libraries that are made for MPICH",
             other.path.to_string_lossy()
@@ -146,8 +148,14 @@ pub fn is_thread_main(flag: Out) -> Result<()> {
 }
 
 pub fn get_version(version: Out, subversion: Out) -> Result<()> {
-    version.set(VERSION)?;
-    subversion.set(SUBVERSION)
+    // That of the program's own header.
+    let (major, minor) = match foreign::of(Language::C).map(|it| it.abi) {
+        Some(foreign::Abi::OpenMpi) => (3, 1),
+        Some(foreign::Abi::Standard) => (5, 0),
+        None => (VERSION, SUBVERSION),
+    };
+    version.set(major)?;
+    subversion.set(minor)
 }
 
 pub fn get_library_version(version: OutText, len: Out) -> Result<()> {

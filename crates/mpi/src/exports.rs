@@ -1,7 +1,8 @@
-//! The entry points of MPICH's ABI, which are generated from `table/calls.txt`.
+//! The entry points of MPICH's ABI and their twins for others, which are generated from `table/calls.txt`.
 
 #![allow(non_snake_case, non_upper_case_globals, unused, clippy::all, clippy::undocumented_unsafe_blocks)]
 
+use crate::abi::foreign::{Family, arguments, statuses};
 use crate::abi::*;
 use crate::comm::Comm;
 use crate::datatype::Datatype;

@@ -69,9 +69,18 @@ pub fn check(path: &Path) -> Result<()> {
             "{shown} is statically linked, so it cannot load Regrow's library. Link it dynamically, with Regrow's or MPICH's mpicc."
         ));
     }
-    match elf.libraries.iter().find_map(|library| Some((library, other_mpi(library)?))) {
+    let mut imports =
+        elf.dynsyms.iter().filter(|it| it.st_shndx == 0).filter_map(|it| elf.dynstrtab.get_at(it.st_name));
+    let is_served = is_served(elf.libraries.iter().copied());
+    if is_served && imports.any(|name| name.starts_with("mpi_") && name.ends_with("_f08_")) {
+        return Err(refusal!(
+            "{shown} uses the module mpi_f08 of another MPI than MPICH. Rebuild it with Regrow's or MPICH's mpifort."
+        ));
+    }
+    match elf.libraries.iter().find_map(|library| Some((library, other_mpi(library)?))).filter(|_| !is_served)
+    {
         Some((library, mpi)) => Err(refusal!(
-            "{shown} is linked to {mpi} ({library}), and Regrow replaces only MPICH's ABI. Rebuild it with Regrow's or MPICH's mpicc or mpifort."
+            "{shown} is linked to {mpi} ({library}), which Regrow cannot replace. Rebuild it with Regrow's or MPICH's mpicc or mpifort."
         )),
         None => Ok(()),
     }
@@ -102,6 +111,21 @@ pub fn check_interpreter(job: &Description, program: &Program) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Whether these libraries are of Open MPI 3 to 5 or of the standard's ABI, and of no MPI beside that.
+pub fn is_served<'a>(libraries: impl Iterator<Item = &'a str> + Clone) -> bool {
+    let is_whole = |abi: fn(&str) -> bool| {
+        let mut of_mpi = libraries.clone().filter(|it| {
+            it.starts_with("libmpi.")
+                || it.starts_with("libmpich")
+                || it.starts_with("libmpifort")
+                || it.starts_with("libmpi_")
+        });
+        of_mpi.clone().next().is_some() && of_mpi.all(abi)
+    };
+    is_whole(|it| other_mpi(it) == Some("Open MPI") && it.ends_with(".so.40"))
+        || is_whole(|it| it == "libmpi_abi.so.1")
 }
 
 /// The MPI that `library` belongs to, if its ABI is not MPICH's.

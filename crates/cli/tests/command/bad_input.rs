@@ -50,7 +50,7 @@ fn a_program_that_cannot_load_regrows_library() {
     sandbox.write("main.c", "int main(void) { return 0; }");
     sandbox.write("start.c", "void _start(void) { for (;;); }");
     sandbox.shell(
-        "cc -shared -fPIC -Wl,-soname,libmpi.so.40 main.c -o other.so
+        "cc -shared -fPIC -Wl,-soname,libmpi.so.20 main.c -o other.so
          cc main.c -Wl,--no-as-needed ./other.so -o foreign
          cc -static -nostdlib start.c -o sealed",
     );

@@ -1,6 +1,7 @@
 //! Functions of the program, and the words that the library keeps for them.
 
 use super::Out;
+use super::foreign::{self, Dialect, Family};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Language {
@@ -14,17 +15,33 @@ pub enum Language {
 #[derive(Clone, Copy)]
 pub struct Callback {
     address: *mut u8,
+    /// `None` under MPICH's ABI.
+    pub dialect: Option<&'static Dialect>,
 }
 
 impl Callback {
     /// # Safety
     /// `address` is null, or a function with the signature that MPI gives this parameter in the caller's language.
     pub unsafe fn new(address: *mut u8) -> Self {
-        Self { address }
+        Self { address, dialect: foreign::caller() }
     }
 
     pub fn address(self) -> *mut u8 {
         self.address
+    }
+
+    /// A handle as the function knows it. Read as an int, it is MPICH's on a little-endian machine.
+    pub fn show(self, raw: i32) -> i64 {
+        self.dialect.map_or(raw.into(), |it| it.outward(Family::of_object(raw), raw))
+    }
+
+    pub fn show_code(self, code: i32) -> i32 {
+        self.dialect.map_or(code, |it| it.outward(Family::Error, code) as i32)
+    }
+
+    /// The code that the function has returned.
+    pub fn take_code(self, code: i32) -> i32 {
+        self.dialect.map_or(code, |it| it.inward(Family::Error, code.into()))
     }
 
     pub fn is_null(self) -> bool {

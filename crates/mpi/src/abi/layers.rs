@@ -3,10 +3,11 @@
 //! This library is preloaded, so that it comes before an MPICH that the program's search path leads to. That puts it
 //! before such a layer too. So each name goes on to the wrapper that the loader would have found before MPICH's.
 
+use super::foreign;
 use super::objects::{self, Object};
 use libc::{RTLD_DEFAULT, RTLD_LAZY, RTLD_NEXT, RTLD_NOLOAD, c_char, c_void};
 use std::collections::BTreeMap;
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -14,6 +15,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 /// In the loader's order. They are looked for at the program's first call.
 static LAYERS: OnceLock<Vec<Layer>> = OnceLock::new();
 
+#[derive(Default)]
 struct Layer {
     place: Range<usize>,
     /// It comes before this library, as the executable does, so the loader has given it its turn.
@@ -21,26 +23,34 @@ struct Layer {
     wrappers: BTreeMap<&'static [u8], usize>,
 }
 
-/// Where a call to one of this library's names has to go.
+/// Whether it is known that every call to one of this library's names goes straight to its body.
 #[inline]
-pub fn wrapper(name: &str) -> Option<usize> {
-    if LAYERS.get().is_some_and(|layers| layers.last().is_none_or(|it| it.is_ahead)) {
-        None
-    } else {
-        find(name, false)
-    }
+pub fn are_none() -> bool {
+    LAYERS.get().is_some_and(|layers| layers.last().is_none_or(|it| it.is_ahead))
+}
+
+/// Where it has to go otherwise. That is its `twin` if the program has another ABI, and no layer.
+#[inline(never)]
+pub fn wrapper(name: &str, twin: *const ()) -> Option<usize> {
+    find(name, false).or_else(|| foreign::is_in_use().then_some(twin as usize))
 }
 
 /// Where a Fortran binding's call to one of C's names has to go.
 #[inline]
 pub fn wrapper_for_fortran(name: &str) -> Option<usize> {
-    if LAYERS.get().is_some_and(Vec::is_empty) { None } else { find(name, true) }
+    if LAYERS.get().is_some_and(Vec::is_empty) {
+        None
+    } else {
+        find(name, true).filter(|_| !foreign::is_in_use())
+    }
 }
 
 #[cold]
 #[inline(never)]
 fn find(name: &str, from_the_start: bool) -> Option<usize> {
-    let layers = LAYERS.get_or_init(layers).iter();
+    // An empty one keeps every call from the short way.
+    let for_twins = || foreign::choose(&objects::loaded()).then(Layer::default);
+    let layers = LAYERS.get_or_init(|| layers().into_iter().chain(for_twins()).collect()).iter();
     layers
         .filter(|it| from_the_start || !it.is_ahead)
         .find_map(|it| it.wrappers.get(name.as_bytes()).copied())
@@ -99,9 +109,11 @@ impl Order<'_> {
     }
 
     fn precedes_mpi(&self, index: usize, in_c: bool) -> bool {
-        let need = |stems: [&[u8]; 2]| self.first_need(|name| stems.iter().any(|it| name.starts_with(it)));
-        let (c, fortran) =
-            (need([b"libmpi.so", b"libmpich.so"]), need([b"libmpifort.so", b"libmpichfort.so"]));
+        let need = |stems: [&[u8]; 3]| self.first_need(|name| stems.iter().any(|it| name.starts_with(it)));
+        let (c, fortran) = (
+            need([b"libmpi.so", b"libmpich.so", b"libmpi_abi.so"]),
+            need([b"libmpifort.so", b"libmpichfort.so", b"libmpi_mpifh.so"]),
+        );
         // MPICH's library for Fortran asks for the one for C.
         let implied = fortran.map(|(by, _)| (by, usize::MAX));
         let mpi = if in_c { c.into_iter().chain(implied).min() } else { fortran.or(c) };
@@ -221,6 +233,15 @@ unsafe extern "C" fn answer(handle: *mut c_void, name: *const c_char, caller: us
     }
 }
 
+fn for_profiling(name: &CStr) -> CString {
+    let prefix: &[u8] = match name.to_bytes()[0] {
+        b'M' => b"P",
+        b'm' => b"p",
+        _ => b"",
+    };
+    CString::new([prefix, name.to_bytes()].concat()).expect("it has no NUL")
+}
+
 /// A layer is never given one of this library's own names, which would lead back to it.
 unsafe fn for_a_layer(handle: *mut c_void, name: &CStr, caller: usize, look_up: LookUp) -> Option<usize> {
     if objects::is_own(caller) {
@@ -230,7 +251,13 @@ unsafe fn for_a_layer(handle: *mut c_void, name: &CStr, caller: usize, look_up: 
     let early = LAYERS.get().is_none().then(layers);
     let layers = early.as_ref().or(LAYERS.get())?;
     let index = layers.iter().position(|it| it.place.contains(&caller)).filter(|&it| !layers[it].is_ahead)?;
-    let own = || crate::exports::unwrapped(name.to_str().ok()?);
+    let own = || match foreign::choose(&objects::loaded()) {
+        true => {
+            // SAFETY: it is a C string.
+            Some(unsafe { look_up(RTLD_DEFAULT, for_profiling(name).as_ptr()) }.addr()).filter(|&it| it != 0)
+        }
+        false => crate::exports::unwrapped(name.to_str().ok()?),
+    };
     if handle == RTLD_NEXT {
         // SAFETY: the caller's name.
         let plain =

@@ -11,6 +11,7 @@ mod cxx;
 pub mod descriptor;
 pub mod entry;
 pub mod extensions;
+pub mod foreign;
 pub mod fortran;
 pub mod integers;
 pub mod layers;

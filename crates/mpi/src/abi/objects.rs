@@ -4,6 +4,9 @@ use libc::{Elf64_Sym, c_char, c_int, c_void, dl_phdr_info};
 use std::ffi::CStr;
 use std::ops::Range;
 
+pub const OWN_ABI: [&[u8]; 4] =
+    [b"libmpi.so.12", b"libmpich.so.12", b"libmpifort.so.12", b"libmpichfort.so.12"];
+
 /// Its strings are the loader's, and last for as long as it stays loaded.
 #[derive(Default)]
 pub struct Object {
@@ -24,10 +27,7 @@ pub struct Object {
 impl Object {
     /// Whether it is named as the libraries for C and Fortran with MPICH's ABI are.
     pub fn has_own_abi(&self) -> bool {
-        matches!(
-            self.soname,
-            b"libmpi.so.12" | b"libmpich.so.12" | b"libmpifort.so.12" | b"libmpichfort.so.12"
-        )
+        OWN_ABI.contains(&self.soname)
     }
 
     pub fn is_called(&self, name: &[u8]) -> bool {
@@ -133,6 +133,7 @@ unsafe fn read(info: &dl_phdr_info) -> Option<Object> {
         if is_own(object.place.start) {
             return Some(object);
         }
+        object.is_mpi = object.soname.starts_with(b"libmpi_mpifh.so");
         for symbol in std::slice::from_raw_parts(symbols, count as usize) {
             let (at, is_defined) = (symbol.st_name as usize, symbol.st_shndx != 0);
             if !is_of_mpi(strings.add(at)) {

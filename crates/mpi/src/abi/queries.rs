@@ -1,6 +1,6 @@
-//! MPI 5.0's questions about the ABI. This library has MPICH's, and not the standard's own.
+//! MPI 5.0's questions about the ABI. The program may have MPICH's, Open MPI's or the standard's own.
 
-use super::{Buffer, Out, Slot};
+use super::{Buffer, Language, Out, Slot, foreign};
 use crate::constants::{ERR_ABI, ERR_ARG};
 use crate::error::{Result, bail, ensure};
 use crate::handle::Handle;
@@ -11,8 +11,9 @@ const NO_VERSION: i32 = -1;
 const LOGICAL_SIZES: [i32; 5] = [1, 2, 4, 8, 16];
 
 pub fn abi_get_version(major: Out, minor: Out) -> Result<()> {
-    major.set(NO_VERSION)?;
-    minor.set(NO_VERSION)
+    let is_standard = foreign::of(Language::C).is_some_and(|it| it.abi == foreign::Abi::Standard);
+    major.set(if is_standard { 1 } else { NO_VERSION })?;
+    minor.set(if is_standard { 0 } else { NO_VERSION })
 }
 
 fn sizes(sizes: &[(&str, usize)]) -> Info {

@@ -96,6 +96,11 @@ pointers! {
 #[unsafe(no_mangle)]
 extern "C" fn mpirinitf_() {}
 
+/// `MPI_BOTTOM`, `MPI_IN_PLACE`, `MPI_STATUS_IGNORE` and `MPI_UNWEIGHTED`.
+pub fn in_fortran() -> [*mut u8; 4] {
+    [integer!(mpipriv1_[0]), integer!(mpipriv1_[1]), integer!(mpipriv1_[2]), integer!(mpifcmb5_[0])]
+}
+
 pub fn is_bottom(address: *mut u8) -> bool {
     address == integer!(mpipriv1_[0]) || address == integer!(MPIR_F08_MPI_BOTTOM[0])
 }

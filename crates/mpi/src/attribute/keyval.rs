@@ -10,11 +10,11 @@ use crate::constants::{ERR_KEYVAL, KEYVAL_INVALID, SUCCESS};
 use crate::error::{Result, ensure};
 use crate::handle::{Handle, Object, object};
 
-type CopyInC = unsafe extern "C" fn(i32, i32, i64, i64, *mut i64, *mut i32) -> i32;
-type DeleteInC = unsafe extern "C" fn(i32, i32, i64, i64) -> i32;
+type CopyInC = unsafe extern "C" fn(i64, i32, i64, i64, *mut i64, *mut i32) -> i32;
+type DeleteInC = unsafe extern "C" fn(i64, i32, i64, i64) -> i32;
 type CopyInFortran =
-    unsafe extern "C" fn(&mut i32, &mut i32, &mut i64, &mut i64, &mut i64, &mut i32, &mut i32);
-type DeleteInFortran = unsafe extern "C" fn(&mut i32, &mut i32, &mut i64, &mut i64, &mut i32);
+    unsafe extern "C" fn(&mut i64, &mut i32, &mut i64, &mut i64, &mut i64, &mut i32, &mut i32);
+type DeleteInFortran = unsafe extern "C" fn(&mut i64, &mut i32, &mut i64, &mut i64, &mut i32);
 /// C++'s ways in. They take the program's function first, and the kind of value, where 0 is a pointer.
 pub type CopyProxy = unsafe extern "C" fn(*mut u8, i32, i32, i64, i32, i64, *mut i64, *mut i32) -> i32;
 pub type DeleteProxy = unsafe extern "C" fn(*mut u8, i32, i32, i32, i64, i64) -> i32;
@@ -104,7 +104,7 @@ impl Keyval {
     }
 
     /// The value for a duplicate of `object`, if it is to have one.
-    pub fn copy(&self, mut object: i32, value: &Value) -> Result<Option<Value>> {
+    pub fn copy(&self, object: i32, value: &Value) -> Result<Option<Value>> {
         if self.copy.is_null() {
             return Ok(None);
         }
@@ -117,18 +117,37 @@ impl Keyval {
             if let Some((proxy, _)) = self.proxies.get() {
                 code = proxy(self.copy.address(), object, key, state, 0, value, &mut copy, &mut keep);
             } else if language == Language::C {
-                code = self.copy.function::<CopyInC>()(object, key, state, value, &mut copy, &mut keep);
+                code = self.copy.function::<CopyInC>()(
+                    self.copy.show(object),
+                    key,
+                    state,
+                    value,
+                    &mut copy,
+                    &mut keep,
+                );
             } else {
                 let function = self.copy.function::<CopyInFortran>();
-                function(&mut object, &mut key, &mut state, &mut value, &mut copy, &mut keep, &mut code);
+                function(
+                    &mut self.copy.show(object),
+                    &mut key,
+                    &mut state,
+                    &mut value,
+                    &mut copy,
+                    &mut keep,
+                    &mut code,
+                );
             }
         }
-        ensure!(code == SUCCESS, code, "The program's function for copying an attribute failed.");
+        ensure!(
+            code == SUCCESS,
+            self.copy.take_code(code),
+            "The program's function for copying an attribute failed."
+        );
         let value = if language == Language::Fortran77 { (copy as i32).into() } else { copy };
         Ok((keep != 0).then(|| Value::new(Word { value, language })))
     }
 
-    pub fn delete(&self, mut object: i32, value: &Value) -> Result<()> {
+    pub fn delete(&self, object: i32, value: &Value) -> Result<()> {
         if self.delete.is_null() {
             return Ok(());
         }
@@ -139,10 +158,10 @@ impl Keyval {
             if let Some((_, proxy)) = self.proxies.get() {
                 code = proxy(self.delete.address(), object, key, 0, value, state);
             } else if language == Language::C {
-                code = self.delete.function::<DeleteInC>()(object, key, value, state);
+                code = self.delete.function::<DeleteInC>()(self.delete.show(object), key, value, state);
             } else {
                 self.delete.function::<DeleteInFortran>()(
-                    &mut object,
+                    &mut self.delete.show(object),
                     &mut key,
                     &mut value,
                     &mut state,
@@ -150,7 +169,11 @@ impl Keyval {
                 );
             }
         }
-        ensure!(code == SUCCESS, code, "The program's function for deleting an attribute failed.");
+        ensure!(
+            code == SUCCESS,
+            self.delete.take_code(code),
+            "The program's function for deleting an attribute failed."
+        );
         Ok(())
     }
 }

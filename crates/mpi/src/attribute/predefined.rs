@@ -3,7 +3,14 @@
 use crate::constants::SUCCESS;
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn MPIR_Dup_fn(_: i32, _: i32, _: i64, value: i64, copy: *mut i64, keep: *mut i32) -> i32 {
+pub unsafe extern "C" fn MPIR_Dup_fn(
+    _: i32,
+    _: i32,
+    _: i64,
+    value: i64,
+    copy: *mut i64,
+    keep: *mut i32,
+) -> i32 {
     // SAFETY: a copy callback is given room for both.
     unsafe { (*copy, *keep) = (value, 1) };
     SUCCESS

@@ -74,7 +74,8 @@ impl Errhandler {
             _ => 0,
         };
         // Wide enough for C's MPI_File. Read as an int, it gives any other handle on a little-endian machine.
-        let mut object = i64::from(object);
+        let mut object = function.show(object);
+        code = function.show_code(code);
         // SAFETY: a handler takes a handle and a code by reference in every language, and is not null.
         regrow_rank::threads::outside(|| unsafe {
             match proxy {
@@ -86,7 +87,7 @@ impl Errhandler {
             }
         });
         // C++'s bindings would take any other code for an error that has yet to be handled.
-        if proxy.is_some() { SUCCESS } else { code }
+        if proxy.is_some() { SUCCESS } else { function.take_code(code) }
     }
 }
 

@@ -17,7 +17,7 @@ use kernels::Kernel;
 /// C++'s way in: the operands, their count and datatype, and the program's function.
 pub type OpProxy = unsafe extern "C" fn(*const u8, *mut u8, i32, i32, *mut u8);
 /// The count is an `int` unless the function came from `MPI_Op_create_c`.
-type Function = unsafe extern "C" fn(*const u8, *mut u8, &mut i64, &mut i32);
+type Function = unsafe extern "C" fn(*const u8, *mut u8, &mut i64, &mut i64);
 /// The operands, their count and datatype, and the state.
 type WithState = unsafe extern "C" fn(*const u8, *mut u8, i64, i32, i64);
 
@@ -121,7 +121,7 @@ impl Reducer {
                                     left,
                                     right,
                                     &mut count,
-                                    &mut datatype.raw(),
+                                    &mut function.show(datatype.raw()),
                                 ),
                             }
                         }

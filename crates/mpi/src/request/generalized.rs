@@ -51,18 +51,23 @@ impl Generalized {
     }
 
     pub fn query(&self) -> Outcome {
-        type InC = unsafe extern "C" fn(i64, &mut RawStatus) -> i32;
-        type InFortran = unsafe extern "C" fn(i64, &mut RawStatus, &mut i32);
+        type InC = unsafe extern "C" fn(i64, *mut u8) -> i32;
+        type InFortran = unsafe extern "C" fn(i64, *mut u8, &mut i32);
         let (state, mut status, mut code) =
             (self.state.value, RawStatus::new(Status::EMPTY, SUCCESS), SUCCESS);
-        // SAFETY: not null, and these are the signatures that MPI gives the callback.
+        let (dialect, mut foreign) = (self.query.dialect, [0_u64; 4]);
+        let at: *mut u8 =
+            if dialect.is_some() { foreign.as_mut_ptr().cast() } else { (&raw mut status).cast() };
+        // SAFETY: not null, and these are the signatures that MPI gives the callback. No ABI has a longer status.
         unsafe {
+            dialect.inspect(|it| it.write_status(at, status, None));
             match self.state.language {
-                Language::C => code = self.query.function::<InC>()(state, &mut status),
-                _ => self.query.function::<InFortran>()(state, &mut status, &mut code),
+                Language::C => code = self.query.function::<InC>()(state, at),
+                _ => self.query.function::<InFortran>()(state, at, &mut code),
             }
+            status = dialect.map_or(status, |it| it.read_status(at));
         }
-        Outcome { status: status.status(), error: check(code).err() }
+        Outcome { status: status.status(), error: check(self.query.take_code(code)).err() }
     }
 
     pub fn free(&self) -> Result<()> {

@@ -1,7 +1,7 @@
 //! What the program and its libraries give away without being run. A call that is there may never be made.
 
 use super::findings::{Findings, Topic};
-use crate::launch::program::other_mpi;
+use crate::launch::program::{is_served, other_mpi};
 use goblin::elf::program_header::{PF_W, PT_LOAD};
 use goblin::elf::{Elf, Sym};
 use regrow_code::{is_cxx_bindings, is_network_library};
@@ -51,14 +51,15 @@ pub fn check(job: &Description, described: &Program, findings: &mut Findings) ->
 
     let libraries = regrow_node::inspect(job, described).map(|linkage| linkage.libraries).unwrap_or_default();
     let mut uses_mpi = check_imports(&described.path, &program, findings);
+    let is_served = is_served(program.libraries.iter().copied());
     for library in &libraries {
         let name = library.file_name().unwrap_or_default().to_string_lossy();
         // Those that MPICH's bindings for C++ ask for are not loaded.
         if is_network_library(name.as_bytes()) && libraries.iter().any(|it| is_cxx_bindings(it)) {
             continue;
-        } else if let Some(mpi) = other_mpi(&name) {
+        } else if let Some(mpi) = other_mpi(&name).filter(|_| !is_served) {
             let text = format!(
-                "one of its libraries needs {mpi} ({name}), and Regrow replaces only MPICH's ABI. Use the \
+                "one of its libraries needs {mpi} ({name}), which the program itself does not use. Use the \
                  builds of its libraries that are made for MPICH."
             );
             findings.fatal(Topic::Program, text);
