@@ -15,4 +15,5 @@ Of a rank's entries for one append, only the latest incarnation's counts.
 
 ## Test
 
-`two_ranks_that_fail_with_equal_lines_append_each_once` in `tests/file-sim`.
+`an_append_that_two_incarnations_have_ended_is_where_the_later_says` in `crates/files/src/claims.rs`.
+The seed that found it stopped doing so after an unrelated change, which moved the steps, and 3,600 runs of a program made for it missed it too.

@@ -597,6 +597,16 @@ impl Log {
     }
 }
 
+/// Of a rank's entries, from the latest back. A predecessor that wakes may end an append that its successor has ended, and
+/// name another copy of its bytes.
+fn without_repeats(entries: &[Entry]) -> impl Iterator<Item = &Entry> {
+    let mut appends = std::collections::BTreeSet::new();
+    entries.iter().filter(move |entry| match (&entry.claims[..], &entry.outcome) {
+        ([Claim { action: Action::Append { .. }, .. }], Some((change, _))) => appends.insert(*change),
+        _ => true,
+    })
+}
+
 impl Entry {
     /// Those of its claims that concern one of `own`, unless it had ended before `since`.
     fn overlapping(&self, own: &[Claim], since: Tick) -> impl Iterator<Item = &Claim> {
@@ -733,13 +743,7 @@ impl Session<'_> {
                 sleep(Duration::from_millis(20));
                 parts = self.in_job_directory(|log| log.parts());
             };
-            // A predecessor that wakes may end an append that its successor has ended, and name another copy of its bytes.
-            let mut appends = std::collections::BTreeSet::new();
-            let is_new = |entry: &&Entry| match (&entry.claims[..], &entry.outcome) {
-                ([Claim { action: Action::Append { .. }, .. }], Some((change, _))) => appends.insert(*change),
-                _ => entry.stage != Stage::Begun,
-            };
-            for entry in entries.iter().filter(is_new) {
+            for entry in without_repeats(&entries).filter(|entry| entry.stage != Stage::Begun) {
                 let is_made = entry.stage == Stage::Ended && rank < CHILDREN;
                 rivals.extend(entry.overlapping(own, since).map(|claim| Rival {
                     rank,
@@ -868,6 +872,21 @@ mod tests {
         add(&mut old, Stage::Begun, 2);
         new.write(new.open(b"1.1.0", OFlags::APPEND).unwrap(), &[0, 9, 9]).unwrap();
         assert_eq!(keys_since(&new, 0), Some(vec![1]));
+    }
+
+    #[test]
+    fn an_append_that_two_incarnations_have_ended_is_where_the_later_says() {
+        let home = tempfile::tempdir().unwrap();
+        let (mut old, mut new) = (log(&home, 0), log(&home, 1));
+        let end = |log: &mut Log, change, start| {
+            let claim = Claim { key: 1, range: start..start + 2, action: Action::Append { len: 2, digest: 0 } };
+            log.append(Stage::Ended, &[claim], Some((change, Vec::new()))).unwrap();
+        };
+        end(&mut old, 7, 0);
+        end(&mut new, 8, 4);
+        end(&mut old, 8, 2);
+        let entries = new.entries(1, &new.parts().unwrap()[&1], 0).unwrap().unwrap();
+        assert_eq!(Vec::from_iter(without_repeats(&entries).map(|it| it.claims[0].range.start)), [4, 0]);
     }
 
     #[test]

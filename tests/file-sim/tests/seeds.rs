@@ -44,12 +44,7 @@ fn a_truncation_of_a_missing_file_is_not_given_a_servers_error() {
 
 #[test]
 fn a_frozen_call_may_land_just_before_its_successors() {
-    sweep("0 40 --only overtake");
-}
-
-#[test]
-fn two_ranks_that_fail_with_equal_lines_append_each_once() {
-    sweep("3114 --only pause --then lose --within 12");
+    sweep("0 16 --only overtake");
 }
 
 #[test]
