@@ -249,6 +249,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A write that was sent again landed after the end](bugs/write-sent-again-lands-after-the-end.md) | the successor watched only the last one |
 | [A rank lost a race to its own predecessor](bugs/rank-loses-a-race-to-its-predecessor.md) | a frozen `mkdir` landed between the look and the call |
 | [An append that was ended twice repeated a line](bugs/append-ended-twice-repeats-a-line.md) | a rank and its woken predecessor each claimed one of two equal lines |
+| [Another rank's truncation hid a late append](bugs/truncation-hides-a-late-append.md) | only the rank's own changes spoilt the count of copies |
 | [Several programs](bugs/several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |
 | [A checkpoint lost a thread's stores](bugs/checkpoint-loses-a-threads-stores-with-no-failure.md) | it exchanged a live mapping for one of an identical copy |
 | [A checkpoint swapped a mapped file for its copy](bugs/checkpoint-swaps-mapped-file-for-its-copy.md) | whatever had the old path and equal contents was taken for it |

@@ -14,6 +14,9 @@ The successor trusted those receipts, and [watched](../nfs-calls-in-flight.md) o
 
 A write that has reached an NFS server is no longer held, and so is never sent again.
 
+A later sweep found the same on other file servers, where writes must be sent again. A sync for a checkpoint comes after the run's claim has ended, so they had no claim at all.
+They now have one that is marked as doubted, and a successor that finds such a claim watches every write of the run.
+
 ## Test
 
-`no_write_to_nfs_is_sent_again_unless_a_successor_would_watch_for_it` in `tests/file-sim`.
+`no_write_is_sent_again_unless_a_successor_would_watch_for_it` in `tests/file-sim`.

@@ -132,6 +132,9 @@ pub struct Unended {
     /// By that computer's calendar.
     pub time: Duration,
     pub claims: Vec<Claim>,
+    /// It was making changes again, and so may be in any of them.
+    #[serde(skip)]
+    pub was_in_doubt: bool,
 }
 
 /// Another rank's claim on what this one was changing.
@@ -526,8 +529,9 @@ impl Log {
             .filter(|it| it[0].0 < incarnation && !self.has_ended_any)
         {
             match self.entries_left(self.rank, parts, Tick::MAX)?.0.into_iter().next() {
-                Some(Entry { origin: Some(origin), time, claims, .. }) => {
-                    all.push(Unended { incarnation: parts[0].0, origin, time, claims })
+                Some(Entry { origin: Some(origin), time, claims, stage, .. }) => {
+                    let was_in_doubt = stage == Stage::Doubted;
+                    all.push(Unended { incarnation: parts[0].0, origin, time, claims, was_in_doubt })
                 }
                 Some(_) => break,
                 None => {}
@@ -556,6 +560,15 @@ impl Log {
             entry.stage == Stage::Ended
                 && entry.overlapping(std::slice::from_ref(what), since).any(Claim::is_exact)
         })
+    }
+
+    /// Whether another rank or a child may have changed `file` since then, other than by appending.
+    pub(super) fn has_another_rewritten(&self, file: Key, since: Tick) -> Result<bool> {
+        let what = [Claim::whole(file, Action::Write)];
+        let rewrites = |entry: &Entry| {
+            entry.overlapping(&what, since).any(|it| it.is_exact() && it.action == Action::Write)
+        };
+        Ok(self.has_entry(|rank| rank != self.rank, since, rewrites)? == Some(true))
     }
 
     /// Whether one of these `ranks` has an entry that `is_wanted`, as its latest or from `since` on. `None` if that may have been dropped.
@@ -879,7 +892,8 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let (mut old, mut new) = (log(&home, 0), log(&home, 1));
         let end = |log: &mut Log, change, start| {
-            let claim = Claim { key: 1, range: start..start + 2, action: Action::Append { len: 2, digest: 0 } };
+            let claim =
+                Claim { key: 1, range: start..start + 2, action: Action::Append { len: 2, digest: 0 } };
             log.append(Stage::Ended, &[claim], Some((change, Vec::new()))).unwrap();
         };
         end(&mut old, 7, 0);

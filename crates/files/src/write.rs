@@ -688,9 +688,10 @@ impl Session<'_> {
     /// Returns the files that a predecessor may yet write to, which are now watched for that.
     fn note_write_in_flight(&mut self) -> Vec<RawFd> {
         let mut writes = self.last_writes_to_nfs();
-        let senders = self.in_job_directory(|log| log.unended(log.incarnation)).len();
+        let senders = self.in_job_directory(|log| log.unended(log.incarnation));
         // Each write before the latest digest had returned. But a predecessor that was in doubt itself may be making any again.
-        let first = if senders > 1 { 0 } else { self.files.run.overwrites.latest[0] };
+        let is_any = senders.len() > 1 || senders.iter().any(|it| it.was_in_doubt);
+        let first = if is_any { 0 } else { self.files.run.overwrites.latest[0] };
         for fd in self.written_files().into_iter().filter(|&fd| !self.is_uncached(fd)) {
             let written = self.files.table[fd].written.iter();
             writes.extend(
@@ -815,9 +816,11 @@ impl Session<'_> {
             range: range.clone(),
             action: Action::Write,
         }));
-        // Others that met the same outage must not wait for this rank, as it will for them.
-        if self.files.run.claimed.is_some() {
-            self.claim(Stage::Doubted, self.unpublished_claims(), None);
+        // Others that met the same outage must not wait for this rank, as it will for them. A successor must watch for these.
+        if self.files.run.claimed.is_some() || !claims.is_empty() {
+            self.choose_subject();
+            self.claim(Stage::Doubted, [self.unpublished_claims(), claims.clone()].concat(), None);
+            self.files.run.claimed.get_or_insert_with(clock);
         }
         self.wait_out(&format!("store what it wrote to {name}"), |session| {
             rustix::fs::fsync(borrow(fd))?;

@@ -33,8 +33,15 @@ fn a_rank_that_is_killed_after_a_failed_sync_loses_no_write() {
 }
 
 #[test]
-fn no_write_to_nfs_is_sent_again_unless_a_successor_would_watch_for_it() {
-    sweep("2198 --only mislead --then freeze");
+fn no_write_is_sent_again_unless_a_successor_would_watch_for_it() {
+    ["1", "3", "22", "86"]
+        .iter()
+        .for_each(|seed| sweep(&format!("{seed} --only mislead --then freeze --within 2")));
+}
+
+#[test]
+fn a_late_append_that_another_rank_has_cut_off_leaves_a_doubt() {
+    sweep("67 --only mislead --then freeze --within 2");
 }
 
 #[test]

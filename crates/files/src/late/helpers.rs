@@ -76,6 +76,7 @@ pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
         return NOTED.set(noted);
     }
     let by = Unended {
+        was_in_doubt: false,
         incarnation: board.incarnation(),
         origin: Origin::here(Process::this(), path, is_on_own_disk),
         time: calendar(),

@@ -213,6 +213,7 @@ impl Session<'_> {
         {
             let origin = Origin { computer: b"a lost machine".into(), ..Origin::default() };
             senders.push(Unended {
+                was_in_doubt: false,
                 incarnation: u32::MAX,
                 origin,
                 time: calendar(),

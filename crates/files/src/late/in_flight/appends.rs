@@ -60,7 +60,10 @@ impl Session<'_> {
             return true;
         }
         let Some(file) = watch.follow(THOROUGH) else { return self.review_missing(watch, fate, is_ending) };
-        let tally = watch.appended.as_ref().expect("it is an append's");
+        let is_rewritten =
+            self.in_job_directory(|log| log.has_another_rewritten(watch.record.claim.key, watch.since(log)));
+        let tally = watch.appended.as_mut().expect("it is an append's");
+        is_rewritten.then(|| tally.follow_other_change());
         match tally.sign_in(&file) {
             None if tally.is_spoilt && fate == Fate::Gone => {}
             None if fate == Fate::Landed => self.halt_for_late_call(&watch.path()),

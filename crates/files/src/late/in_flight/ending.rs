@@ -36,8 +36,9 @@ impl Session<'_> {
         let (record, signs) = (&watch.record, watch.effect.signs(found));
         let is_a_threat = fate == Fate::Unheard && watch.effect.would_harm(found);
         // Nobody knows what other ranks have left there, so only what differs from the call is sure to be theirs.
-        let may_show =
-            watch.has_company && (matches!(record.state, State::Length(_)) || signs.contains(&None));
+        // This rank may have written over the part that showed the call, and left the rest.
+        let is_blurred = matches!(record.state, State::Length(_)) || watch.effect.is_overtaken();
+        let may_show = watch.has_company && (is_blurred || signs.contains(&None));
         let can_be_fenced = *found != State::Opaque && self.can_fence(watch);
         if is_a_threat && (may_show || !can_be_fenced) {
             return doubt::note(&doubt_about_future(&watch.story()));
