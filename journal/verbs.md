@@ -59,8 +59,8 @@ These are microseconds from `MPI_Send` to the end of `MPI_Recv`, in three runs o
 ## What went wrong
 
 - libibverbs has no call that tells where its drivers are, so the pattern is taken from its constants. The first search split them at zeros, and found a table of jumps in front of the string.
-- The libraries were first loaded before `main`, like those that the program starts with. A replay from the start then diverged for a program that sends uninitialised memory, which a sample of 95 other tests over the mock showed.
-  Presumably the loader, at a time when nothing is recorded, left something of that process in blocks that it freed. Loading later mended it.
+- In a sample of 95 other tests over the mock, one replay of a program that sends uninitialised memory diverged. The wrong guess was that loading the libraries before `main`, as was done then, had left something on the heap.
+  They are loaded later since, which needs one way in place of two, but the test still failed now and then. The cause was [on the stack](leavings.md#registers-that-are-all-zero).
 - The first range for the annex was free in every first incarnation. After a restore, the scratch memory of captures had moved onto it.
 - After one request fails, all later ones fail as "flushed". That overwrote the cause before the daemon had read it.
 

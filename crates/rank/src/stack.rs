@@ -224,6 +224,9 @@ fn clear_scratch_registers() {
             ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
             "pxor xmm\\n, xmm\\n",
             ".endr",
+            // With only zeros there, timing decides whether the loader's `xsavec` stores them and MXCSR on the program's stack.
+            "mov eax, 1",
+            "movd xmm15, eax",
             ".irp r, eax, ecx, edx, esi, edi, r8d, r9d, r10d, r11d",
             "xor \\r, \\r",
             ".endr",

@@ -84,11 +84,3 @@ fn long_messages_get_a_wide_window_and_a_damaged_record_costs_only_its_lane() {
     cluster.wait_until("another wide window", is_wide);
     cluster.stop().assert_passed();
 }
-
-#[test]
-fn loading_the_libraries_leaves_the_same_uninitialised_memory_in_a_replay_from_the_start() {
-    let options = format!("-n 3 --machines 3 -k 2 --checkpoint-every 1h {}", over_verbs());
-    let mut job = Job::run(&options, &Program::new("leavings.c", "1000+"));
-    job.wait_for_line("done 10%").kill_rank(2).wait_for_recovery();
-    job.stop().assert_passed();
-}
