@@ -65,5 +65,12 @@ Such an allocation cannot be requeued and has no warning of its limit, so the ma
 
 ## The whole
 
-`tests/unattended build` submits the manual's script to eight nodes, with no ninth. Its first run, with 128 cells and six ranks, had three real time limits, twelve crashed nodes, of which nine were borrowed back, and one halt.
-It worked for 11 min 13 s in five legs, lost 50.4 s, and its 539 tides had the files of an undisturbed run. The halt was a `SIGKILL` for every daemon.
+`tests/unattended build` submits the manual's script to eight nodes, with no ninth, and six ranks. It has three real time limits, twelve crashed nodes, and one halt, for which every daemon gets `SIGKILL`.
+It was run twice. Each time nine nodes were borrowed back, and the files were those of an undisturbed run. Its legs are too short for `--check-replay 5m`, which `site::` tests.
+
+| Cells | Tides | Worked, in five legs | Lost to the twelve failures |
+|---|---|---|---|
+| 128, with the halt just after a resume | 539 | 11 min 13 s | 50.4 s |
+| 256, as the test is now | 63 | 11 min 33 s | 54.6 s |
+
+The first version of the standby launcher read its allocation from variables that describe only its own step, and so exited at once. Six tests of `batch::` found that, and this one could not: it never loses the batch host.
