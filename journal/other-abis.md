@@ -39,6 +39,8 @@ Debian's HPCC, on four ranks with a matrix of 2,500 rows, ended with `Success=1`
 
 Of `tests/programs/mpi`, 10 of the 11 that Open MPI 4.1 can build pass, and 14 of 15 with the standard's header. `errors.c` fails with both, since it looks for details in an error's text.
 
+Debian's ScaLAPACK for Open MPI passed `xdlu` and `xzqr`, and a threaded script under Debian's mpi4py survived five kills.
+
 ## Not done
 
 Open MPI's `mpi_f08`, which has other symbols and no descriptors. The parts of its C++ bindings that write inside a handle. Fortran for the standard's ABI. Open MPI 5 was not tried.

@@ -44,6 +44,12 @@ The first attempt [was undone](order-of-threads.md#readings-which-were-undone), 
 A thread that takes more readings than its predecessor leaves a doubt, and so does one that takes fewer but at least two. That is new for a thread that polls a flag with a time limit inside a region.
 To tell a poll from a timer by its caller was considered, but a model's timers all read the clock from one routine.
 
+## Fewer cores under LLVM's runtime
+
+A test halted once with "it made other calls", while the machine's cores were being taken away. To narrow the daemon's cores and kill a rank gave that every time, also at eabd8d7e, and never with `KMP_AFFINITY=disabled`.
+The runtime visits each core and asks it for its id. On fewer cores ids repeat, and it presumably turns to `/proc/cpuinfo`, which is a recorded call that its predecessor never made.
+Ranks now get `KMP_TOPOLOGY_METHOD=flat`, unless a variable binds threads. `cpuinfo` would serve those too, but a method that has been named is fatal where it fails.
+
 ## Not done
 
 Sums under `omp_set_lock`. The wrapper would make a lock in a hot loop several times slower, even after its order had been dropped.

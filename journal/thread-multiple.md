@@ -36,6 +36,16 @@ Instructions for an `MPI_Irecv`, an `MPI_Isend` and an `MPI_Waitall` in a job of
 | `MPI_THREAD_SINGLE` | 4,382 | 4,390 |
 | `MPI_THREAD_MULTIPLE` | 4,623 | 4,602 |
 
+Microseconds for a round trip of 8 bytes between two ranks, on eight quiet cores, in three runs by turns. MPICH has shared memory, and Regrow's ranks are on two simulated machines with `-k 2`:
+
+| Threads in each rank | MPICH | Regrow |
+|---|---|---|
+| The main one | 1.6 to 2.0 | 14.8 to 21.7 |
+| One other | 1.6 to 2.1 | 18.8 to 25.9 |
+| Two at once | 6.9 to 8.9 | 270 to 287 |
+
+So threads that wait at once are slow. The receipt of stepping aside is not carried, and holds the next send for the loggers. To carry it was not tried.
+
 ## What went wrong
 
 At first every call had its place in the order. Python then halted within five kills in three jobs of three: mpi4py asks for an attribute under one lock of its own in each collective, and in replay the wrong thread had that lock.

@@ -236,12 +236,26 @@ fn a_hybrid_model_that_times_its_loops_and_their_blocks_has_no_doubt_after_losse
 /// That runtime has the entry points of GNU's too.
 #[test]
 fn a_hybrid_model_has_no_doubt_after_losses_under_llvms_runtime() {
+    assert_hybrid_model_has_no_doubt(&hybrid_model_of_llvm(&tempfile::tempdir().unwrap()));
+}
+
+#[test]
+fn a_rank_under_llvms_runtime_starts_again_on_fewer_cores() {
     let scratch = tempfile::tempdir().unwrap();
-    let run = |words: &[&str]| succeed(Command::new("mpicc.mpich").args(words).current_dir(&scratch));
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &hybrid_model_of_llvm(&scratch));
+    let daemon = job.wait_for_progress().status().machines[0].pid.unwrap().to_string();
+    let script = "taskset -apc $(taskset -pc $0 | grep -o '[0-9]*$') $0";
+    succeed(Command::new("sh").args(["-c", script, &daemon]));
+    job.kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+fn hybrid_model_of_llvm(scratch: &tempfile::TempDir) -> Program {
+    let run = |words: &[&str]| succeed(Command::new("mpicc.mpich").args(words).current_dir(scratch));
     let source = repository().join("tests/programs/hybrid_timers.c");
     run(&["-O2", "-fopenmp", "-c", source.to_str().unwrap()]);
     run(&["hybrid_timers.o", "-l:libomp.so.5", "-lm", "-o", "model"]);
-    assert_hybrid_model_has_no_doubt(&Program { path: scratch.path().join("model"), args: String::new() });
+    Program { path: scratch.path().join("model"), args: String::new() }
 }
 
 /// Rank 0 of `block_timers.c` is killed, and its successor gets more blocks.

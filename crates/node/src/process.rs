@@ -236,6 +236,12 @@ impl Launcher {
         if !environment.contains_key("KMP_FORCE_REDUCTION") {
             command.env("KMP_DETERMINISTIC_REDUCTION", "true");
         }
+        // They also ask each core what it is, and read other files if two answer alike, as on a spare with fewer. Only
+        // those that bind threads need to know.
+        let binding = ["KMP_AFFINITY", "KMP_HW_SUBSET", "OMP_PLACES", "OMP_PROC_BIND", "GOMP_CPU_AFFINITY"];
+        if !binding.iter().any(|&variable| environment.contains_key(variable)) {
+            command.env("KMP_TOPOLOGY_METHOD", "flat");
+        }
         // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
         command.envs(&environment).env("PMI_PORT", ANOTHER_MPI);
         let bytes = |path: PathBuf| path.into_os_string().into_vec();
