@@ -47,3 +47,17 @@ Regrow's time over Open MPI's, in six turns on 32 cores of one socket (AMD EPYC,
 
 The bound runs always came second, and there Open MPI was faster too. So no gain shows beyond the noise, and ranks stay unbound unless something asks for it.
 A default of one core would also take OpenMP's other cores from hybrid programs. Each clock reading still woke the daemons in these runs. Several sockets, where binding should gain most, were not measured.
+
+## A core to return to
+
+Ranks that fill a machine were [quicker when bound](short-path.md#two-ranks-on-one-core), because the scheduler moves one that waits behind its daemon in with a neighbour.
+Going back to the previous core mended only a part of that. After two moves in a row, the previous core is another rank's.
+
+| Option | Verdict |
+|---|---|
+| Bind by default, where ranks fill the machine | not built. Threads and children would get one core, a program would count one, and a rank could not leave a core that another job has taken |
+| Bind the main thread, and hide that | not built. It is more emulation, of `sched_getaffinity`, `clone` and `/proc` |
+| **The daemons deal out the cores. A rank that finds another on its core goes to its own, and is bound only on the way** | chosen. Of two ranks on a core, one at least is in the wrong place, so this ends |
+
+The deal needs no claims, since a job that fills its CPUs has none to share with another. A rank that is driven from its core again and again goes back ever more seldom.
+It also goes there at its first wait, so that on several sockets its memory should lie near. That was not measured. [The figures](full-cores.md#the-tail) are with those of the ticks.
