@@ -7,10 +7,16 @@
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 /// Like the CPUs that it is a part of, this belongs to the whole process.
 static SPARE: Mutex<Option<CpuSet>> = Mutex::new(None);
+
+/// The CPUs that the process had when this was first asked. Its main thread may later keep to one while it sleeps.
+pub(crate) fn all_cpus() -> Option<CpuSet> {
+    static ALL: OnceLock<Option<CpuSet>> = OnceLock::new();
+    *ALL.get_or_init(|| sched_getaffinity(Some(getpid())).ok())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Priority {
@@ -32,7 +38,7 @@ impl Priority {
     pub fn apply(self) {
         let spare = SPARE.lock().unwrap().filter(|_| self == Priority::Background);
         // A thread begins with the CPUs of the one that started it.
-        if let Some(cpus) = spare.or_else(|| sched_getaffinity(Some(getpid())).ok()) {
+        if let Some(cpus) = spare.or_else(all_cpus) {
             let _ = sched_setaffinity(None, &cpus);
         }
         if let Priority::Background = self {

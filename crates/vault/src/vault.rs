@@ -110,6 +110,8 @@ impl Vault {
         patience: Duration,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Vault> {
+        // No event loop has slept yet.
+        crate::priority::all_cpus();
         let dir = dir.as_ref();
         let store_dir = StoreDir::open(dir).map_err(|error| {
             let advice = "Give a directory on this machine's own disk with --store.";
