@@ -11,16 +11,13 @@ use std::time::Duration;
 
 /// An offer of the core that takes this long has been accepted.
 const TURN: Duration = Duration::from_micros(30);
-/// Something else may have the rank's own core for good. So the time between returns doubles while they follow each other at once.
-const PAUSE: Range<Duration> = Duration::from_micros(500)..Duration::from_secs(2);
-/// A return that is this many pauses after the last one starts afresh.
-const PAUSES_TO_FORGET: u32 = 16;
+/// The least time between returns. A longer one does harm: a rank that returns may find another on its core, which must then go too.
+const PAUSE: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub struct Displacement {
     /// When the rank last went to its core. `None` until it has had one.
     returned: Option<Duration>,
-    pause: Duration,
 }
 
 impl Displacement {
@@ -45,13 +42,12 @@ impl Displacement {
 
     /// Call after an offer of a core that is not the rank's own.
     fn should_return(&mut self, offer: Range<Duration>) -> bool {
-        let since = offer.end.saturating_sub(self.returned.unwrap_or_default());
-        if offer.end < offer.start + TURN || since < self.pause {
-            return false;
+        let is_due = self.returned.is_none_or(|returned| offer.end >= returned + PAUSE);
+        let should_return = is_due && offer.end >= offer.start + TURN;
+        if should_return {
+            self.returned = Some(offer.end);
         }
-        let pause = if since < PAUSES_TO_FORGET * self.pause { 2 * self.pause } else { Duration::ZERO };
-        (self.returned, self.pause) = (Some(offer.end), pause.clamp(PAUSE.start, PAUSE.end));
-        true
+        should_return
     }
 }
 
@@ -96,8 +92,9 @@ mod tests {
     }
 
     #[test]
-    fn a_rank_that_is_driven_from_its_core_again_and_again_seldom_goes_back() {
-        assert!((5..20).contains(&returns(0..10_000, 4 * TURN)));
+    fn a_rank_that_has_often_gone_back_still_does_so_at_once() {
+        assert_eq!(returns(0..10_000, 4 * TURN), 10_000);
+        assert_eq!(returns([7; 10].into_iter(), 4 * TURN), 1);
     }
 
     #[test]
