@@ -59,5 +59,5 @@ Going back to the previous core mended only a part of that. After two moves in a
 | Bind the main thread, and hide that | not built. It is more emulation, of `sched_getaffinity`, `clone` and `/proc` |
 | **The daemons deal out the cores. A rank that finds another on its core goes to its own, and is bound only on the way** | chosen. Of two ranks on a core, one at least is in the wrong place, so this ends |
 
-The deal needs no claims, since a job that fills its CPUs has none to share with another. A rank that is driven from its core again and again goes back ever more seldom.
+The deal needs no claims, since a job that fills its CPUs has none to share with another. A rank leaves another core only if something else wants that too.
 It also goes there at its first wait, so that on several sockets its memory should lie near. That was not measured. [The figures](full-cores.md#the-tail) are with those of the ticks.

@@ -126,7 +126,7 @@ It does not show with 8 ranks as four machines on eight busy cores, and the daem
 The mean steps took 244, 172 and 172 us at first, and 161, 174 and 156 at last.
 
 **Going back mends only a part.** In one run of 24 ranks, steps of twice the length still added 36 us to a mean of 257. Bound, they added 4 to a mean of 205. Stalls of over 1.5 ms added 30 in both,
-so the daemon's work for each tick is still long. Binding ranks that fill a machine, and one table of receipts for it, are what is left to try.
+so the daemon's work for each tick is still long. Each rank [now has a core of its own](full-cores.md). One table of receipts for a machine is left to try.
 
 ## Polls and choices
 
