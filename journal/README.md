@@ -143,7 +143,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Threads that use files beside MPI](threads-beside-mpi.md) | each file call by a second thread says how far the main thread had come, and in replay each waits for the other |
 | [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
 | [A simulator of files](file-simulator.md) | the real code runs on a model of the kernel, with a cache for each machine, and meets every fault at every step |
-| [Layers in `interpose`](interpose-layers.md) | one table decodes every system call, and one function guards every change to a file |
+| [Layers in `interpose`](interpose-layers.md) | one table decodes every system call, one function guards every change to a file, and six crates point down |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |

@@ -8,7 +8,7 @@ Fixes to the handling of files kept causing new bugs ([tests of the fixes](tests
 - The rank, a child, a script and a signal handler each had their own list of what comes before a change.
 - The helpers that everything uses lay in the modules for files and scripts, so 170 files formed one cycle of imports.
 
-The plan has five steps. Three are done: a crate at the bottom, one table of calls, and one sequence of safeguards. [The other two](#what-remains) would let a simulator drive this code.
+The plan had five steps. The first three were a crate at the bottom, one table of calls, and one sequence of safeguards. The fourth was [layers that own their state](#layers-that-own-their-state), and the fifth [a simulator](file-simulator.md).
 
 ## What was done
 
@@ -88,18 +88,51 @@ On eight cores of a busy computer, with old and new by turns, no difference show
 A second thread's calls use the program's stack. Of 26 calls on a painted stack, the depth changed by between -224 and +272 bytes, and in a child by up to 970.
 The stages of `route` are kept from being inlined for that reason: with the rank's rarer calls inlined, one frame had 672 bytes.
 
+## Layers that own their state
+
+`Session` held `Outside`, which held every part, so each of its 500 methods could reach all the others. There are now six crates, and each depends only on those after it:
+`interpose`, `processes`, `clocks`, `files`, `threads` and `sys`. Cargo refuses a cycle of crates, so every build checks that imports point down.
+
+Files, clocks and processes each have a `Session` of their own, with their state and what lies below. `Layer` is what the three have in common: to enter one, and to record an answer.
+
+| | Before | After |
+|---|--:|--:|
+| Files in the largest cycle of imports, by one tool | 152 | 60, all in `files` |
+| Methods that can reach all the state | about 500 | 64, and 17 more in `clocks` and 420 in `files` |
+| Lines of these crates, just before and after the change | 40,786 | 41,101 |
+
+**It was meant to shrink, and has grown by 0.8%.** The headers of four crates, three kinds of session and two traits outweigh the shorter paths.
+Two searches for something to delete found no switch of an experiment, no code for old programs, no public item without a use, and no copy longer than 15 lines.
+
+Files had about 45 ways of calling up. Each went one of four ways:
+
+| Way | For | Example |
+|---|---|---|
+| The code or the state moves down | most | the table of pipes, System V segments, whether an `exec` will be watched |
+| It is handed in | a role's own checks | `safeguards::Checks` |
+| The trait `Helpers` | what children and scripts have open or running, within a session | 8 methods |
+| `sys::upcalls` | what has no session, or must be routed from the top again | 5 functions. These still point up at run time |
+
+| Rejected | Why |
+|---|---|
+| Modules in one crate, with a test of their imports | A crate needs no such test, and a lower one is not compiled again when a higher one changes |
+| One `Session` with a type parameter for what lies above | Its methods could not be spread over crates |
+| A lower session that renews dropped locks when it ends | One is borrowed for each call down, so that would come while a second descriptor of the file is still open. Only the topmost does so |
+| `Syscall::new`, and one function for opening, in about 160 places | It changed 84 files and added 6 lines, since the formatter breaks the shorter form as often |
+
+The cost is by single-stepping a rank, as the median of 21 calls. The older build is eabd8d7e, so the newer also has the order of threads in MPI.
+
+| Instructions | Before | After |
+|---|--:|--:|
+| A write to `/dev/null` | 6,774 | 6,718 |
+| `clock_gettime`, with a receipt each time | 2,422 | 2,542 |
+| `MPI_Wtime`, likewise | 2,204 | 2,282 |
+| A write of ten bytes to a file | 11,874 | 11,966 |
+
+On a second thread's painted stack, eight calls on files went exactly as deep as before, and `clock_gettime` 48 bytes deeper. On a busy computer, three runs by turns gave that reading 213 to 232 ns before and 228 to 303 after.
+
 ## What remains
 
-**Step 4: state off `Session`, and imports that point down.** `Session` has 505 methods in 82 files, and holds `Outside`, which holds every part. So each of those files imports all the others.
-
-1. Give the parts a context of their own, with the recorder and the methods of `session.rs`, `outage.rs` and `lease.rs`. About 80 methods seem to need no recorder, and can move to `Files` at once. That alone cuts no import.
-2. `Session::remember` calls up into files, through `go_live` and `note_news`. Those have to become a hook of the context.
-3. Move `claims::Log` below `fence`, and `may_change`, `named_file` and `is_a_file` from `script` to `files`.
-4. `files` calls `children::pipes`, and `route::make` for the calls that stand for others. Both need to be passed in.
-5. `safeguards::change` calls up to `script` and `unwatched`. A role's fences should be handed to it.
-
-**Step 5: a simulator.** The changes of all roles reach the kernel in `lease::execute_before`, but for locks, mappings, elections, and a rank without a daemon. The looks do not: they call `rustix` throughout.
-Begin with `Name::of`, `Edit::of`, `Location::of`, `Pinned` and `claims::Log`, which are all that a change of a name needs, and let the model kernel take an `Op` with its paths.
-`Recorder` has no implementation for tests yet. The rank's writes still take their three steps in `files/write.rs` and `files/append.rs`, once for a run.
+The 420 methods of `files` still share one `Files`. Claims, the table, writes, locks and mappings could each be given only their own part.
 
 The calls on clocks, signals, ids and pipes have only a kind in the table. Their modules still read their arguments by number.
