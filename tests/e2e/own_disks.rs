@@ -115,6 +115,12 @@ fn a_directory_is_made_again_with_its_first_mode_whatever_the_umask() {
 }
 
 #[test]
+fn a_moved_rank_does_not_miss_that_a_directory_was_closed_to_it() {
+    let steps = "2:mkdir:/mnt/d 2:run:'chmod 500 /mnt/d' *:wait:go 2:mkdir:/mnt/d/e";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has examined /mnt/d, whose mode", "exit 1"]);
+}
+
+#[test]
 fn a_job_that_unpacks_its_input_on_an_own_disk_survives_a_move() {
     let pack = "mkdir -p d/e; echo 7 >d/e/f; chmod 700 d; tar -cf input.tar d";
     let wrapper = r#"own=/mnt/$REGROW_RANK; mkdir -p $own; tar -xf input.tar -C $own; "$@"; rm -r $own"#;

@@ -9,14 +9,14 @@ use regrow_sys::process::is_command;
 use regrow_sys::procfs::path_of;
 use regrow_sys::{Edited, Look, Op, Syscall, Target, borrow};
 use regrow_undo::identity::{is_shared, system_of};
-use regrow_undo::own_disks::{Change, Mark};
+use regrow_undo::own_disks::{Change, Lists, Mark};
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;
 
 pub(super) fn change(call: Syscall, edited: Edited) -> Change {
     let attribute: &[u8] = match edited {
         Edited::Attribute { .. } => call.path(1),
-        Edited::Mode(_) => b"mode",
+        Edited::Mode(mode) => return Change::Marked(Mark::of_mode(mode)),
         Edited::Times => b"times",
         // Either may be left as it is.
         Edited::Owner { user: u32::MAX, .. } => b"group",
@@ -43,11 +43,10 @@ pub(super) fn list_through_descriptor(board: &Board<BorrowedFd>, cut: u64, call:
 /// Comes before a call that depends on `path`, which is on an own disk.
 pub(super) fn doubt_if_missed(board: &Board<BorrowedFd>, call: Syscall, path: &[u8]) -> Result<()> {
     let is_look = matches!(call.op(), Op::Look { at: Look::Status | Look::Access | Look::Attributes, .. });
-    if is_look
-        && with_lists(
-            board,
-            |it| Ok(it.has_lost_mark(path) && it.follow().map(|()| it.has_lost_mark(path))?),
-        )?
+    let missed =
+        |it: &Lists| (is_look && it.has_lost_mark(path)).then_some(path).or_else(|| it.lost_closure(path));
+    let look_again = |it: &mut Lists| missed(it).map_or(Ok(None), |_| it.follow().map(|()| missed(it)));
+    if let Some(path) = with_lists(board, look_again)?
         && !is_command(&["mkdir", "rm", "rmdir"])
     {
         regrow_sys::doubt::note(&format!(

@@ -1,8 +1,9 @@
 //! *Marks*: changes to the mode, owner, times or extended attributes of a directory or a symbolic link.
 //!
-//! They are not made again after a move. Unlike a lost file, a lost mark says nothing of the names below it.
+//! They are not made again after a move. Unlike a lost file, a lost mark says nothing of the names below it,
+//! unless it has *closed* the directory to its owner.
 
-use super::{Change, Lists, NOWHERE, within};
+use super::{Change, Lists, NOWHERE, upwards, within};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -12,6 +13,15 @@ use std::collections::BTreeMap;
 pub struct Mark {
     pub attribute: u64,
     pub value: u64,
+}
+
+impl Mark {
+    const MODE: u64 = 0;
+
+    /// A mode is kept whole.
+    pub fn of_mode(mode: u32) -> Mark {
+        Mark { attribute: Mark::MODE, value: mode.into() }
+    }
 }
 
 /// Who has set which attribute, and where.
@@ -58,6 +68,11 @@ impl Marks {
         names.into_iter().filter_map(take).collect()
     }
 
+    fn has_closed(&self, path: &[u8]) -> bool {
+        let closes = |(it, mode): (&Setting, &u64)| it.attribute == Mark::MODE && mode & 0o700 != 0o700;
+        self.0.get(path).is_some_and(|marks| marks.iter().any(closes))
+    }
+
     /// Whether any value differs from the one that `group` has set on `disk`.
     fn differ(&self, path: &[u8], group: u32, disk: u32) -> bool {
         self.0.get(path).is_some_and(|marks| {
@@ -72,6 +87,11 @@ impl Lists {
         self.marks.0.contains_key(path)
             && (self.viewer.disk_of(path))
                 .is_some_and(|disk| self.marks.differ(path, self.viewer.group, disk))
+    }
+
+    /// The directory, at `path` or above it, that may have refused a call had it not lost its mark.
+    pub fn lost_closure<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        upwards(path).find(|it| self.marks.has_closed(it) && self.has_lost_mark(it))
     }
 
     /// Lists again the marks that were made in an earlier boot of `computer`, whose disks have kept them.
@@ -96,7 +116,7 @@ mod tests {
     const SPARE: u32 = 2;
 
     fn mode(value: u64) -> Change {
-        Change::Marked(Mark { attribute: 0, value })
+        Change::Marked(Mark { attribute: Mark::MODE, value })
     }
 
     fn marked_at_home() -> Marks {
