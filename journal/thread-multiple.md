@@ -51,7 +51,8 @@ So threads that wait at once are slow. The receipt of stepping aside is not carr
 At first every call had its place in the order. Python then halted within five kills in three jobs of three: mpi4py asks for an attribute under one lock of its own in each collective, and in replay the wrong thread had that lock.
 Calls that never communicate are now marked `+local` in the table, and only take the lock. Handles of datatypes and groups may thus differ in replay. The same script then survived 15 kills.
 
-A rank that was replayed alone halted at the end of its bundle, since another thread ran out of receipts before the one that had aborted got there. Such threads now wait for 2 s.
+A rank that was replayed alone halted at the end of its bundle, since another thread ran out of receipts before the one that had aborted got there. Such threads now wait for 2 s. In one run of five the abort then came before the others had repeated their last sends, so it now waits for them.
+That does not cover a crash, or an entry that was cut off between its note and its send. The verdict is then "diverged", though the failure is reached.
 
 The run with Python also left a needless doubt. A second thread's `MPI_Wtime` took the main thread's wait for Python's lock for its own.
 

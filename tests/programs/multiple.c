@@ -93,10 +93,13 @@ static uint64_t guarded(long thread, int round) {
     return pthread_mutex_unlock(&mutex);
 }
 
+/* The other threads then send nothing more, and wait in MPI for ever. */
 static uint64_t aborting(long thread, int round) {
     uint64_t value = blocking(thread, round);
-    if (rank == 1 && thread == 2 && step == 30) printf("thread 2 has %" PRIx64 "\n", value), MPI_Abort(WORLD, 3);
-    return value;
+    if (rank != 1 || step != 30 || round != ROUNDS - 1) return value;
+    pthread_barrier_wait(&posted), dawdle();
+    if (thread == 2) printf("thread 2 has %" PRIx64 "\n", value), MPI_Abort(WORLD, 3);
+    return MPI_Recv(NULL, 0, MPI_INT, along(1), 3, WORLD, IGNORE);
 }
 
 static uint64_t (*work)(long, int);

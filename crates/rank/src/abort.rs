@@ -17,6 +17,7 @@ unsafe extern "C" {
 
 /// Ends the whole job with `code`.
 pub fn abort(code: i32) -> ! {
+    crate::solo::let_threads_catch_up();
     let note_on_board = || Board::inherited().into_iter().for_each(|board| board.set_abort(code));
     if runtime::is_in_use() || rustix::thread::gettid() != rustix::process::getpid() {
         note_on_board();

@@ -16,6 +16,19 @@ pub fn hold_threads_at_end() {
     }
 }
 
+/// Call before an abort. The first time, other threads had sent all that they are on record for.
+pub fn let_threads_catch_up() {
+    const NAP: Duration = Duration::from_millis(10);
+    let naps = if crate::threads::may_be_several() && is_solo() {
+        LAST_WAIT.div_duration_f32(NAP) as u32 / 2
+    } else {
+        0
+    };
+    for _ in (0..naps).take_while(|_| regrow_interpose::entries::are_others_behind()) {
+        let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+    }
+}
+
 /// Call before a replay that has diverged is halted.
 pub fn await_other_threads() {
     if crate::threads::may_be_several() && is_solo() {

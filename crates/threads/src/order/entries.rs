@@ -374,6 +374,14 @@ pub fn hold_at_end(wait: Duration) {
     with_state(|mut state| state.last_wait = (wait, None))
 }
 
+/// Whether other threads have yet to repeat, or to finish, an entry.
+pub fn are_others_behind() -> bool {
+    let is_behind = |state: MutexGuard<State>| {
+        state.recorded(ENTRIES.load(Relaxed)).is_some() || HOLDER.load(Relaxed) != 0
+    };
+    is_shared() && !is_holder() && !is_inside() && with_state(is_behind)
+}
+
 /// Call when the rank has polled in vain for long.
 pub fn note_idle_poll() {
     with_state(|mut state| state.rests = state.absence < NO_WORK)
