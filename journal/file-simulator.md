@@ -44,7 +44,7 @@ The fixes are taken out by small edits, since their commits no longer apply.
 
 Four need no fault, since the programs' ranks begin on different machines. For the late append, the edit takes out the watch that has since replaced its first fix.
 
-Three more were tried for 100 seeds, and **not found**: [a truncation that was skipped](bugs/truncation-under-way-is-skipped.md), [a rename that was made twice](bugs/rename-under-way-is-made-twice.md),
+Three more were tried, for up to 100 seeds, and **not found**: [a truncation that was skipped](bugs/truncation-under-way-is-skipped.md), [a rename that was made twice](bugs/rename-under-way-is-made-twice.md),
 and [one error that hid a change](bugs/one-error-hides-a-change.md). The last needs an archive. Why the others did not show is not known. Other looks may refresh the same cache by now.
 
 ## New bugs
