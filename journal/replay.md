@@ -155,3 +155,23 @@ Here a rank spins for 600 us in each of 3,000 steps, and is then killed. These a
 | `MPI_Test` and `MPI_Wtime` | 1.0 to 1.3 | 0.91 | 0.75, 0.96 |
 
 No gain is established for the last, where each reading is a receipt. Making a live poll linger would leave fewer to replay. It was not built, since it would slow a program that does a little work between its polls many times over.
+
+## How far replay is from its limit
+
+    bench/timeline build --steps 36000 --loss 6 --state 32 --checkpoint-every 100
+
+With no checkpoint there is nothing to fetch or repair, so this times replay alone. On a quiet computer, at 9e443b6d, the gap in the output was 7.60 to 7.98 s in three runs. Of that, 3.45 s is detection.
+So 5.7 s of steps were replayed in about 4.35, which is 0.76. A step took 160 us, where it had first taken 210. **The limit is the program's arithmetic, 115 us or 0.55.** This is a profile of the four ranks, on a busier computer:
+
+| | Part | |
+|---|--:|---|
+| The program's arithmetic | 68% | |
+| Waiting | 16% | for the slowest of the four, and a third of it in stops of 6 to 12 ms that all four share |
+| MPI calls | 16% | No function has 1%. Nearly every message is unexpected, and so is copied twice and indexed. Copying and summing the sends, which receivers have already, is about 3% |
+
+- **Survivors do not spin.** Fifteen of the 20 cores were idle, and the successor's daemon used half of one.
+- **Sends cannot be skipped.** The log must have them again for the receiver's own recovery, and their digest is what catches a replay that diverges.
+- **The shared stops look like a feed that runs dry.** A throttled source is let go only when the rank has nothing of it left, or little of anything.
+  And a rank takes its whole inbox before it looks at the lanes from the ranks that replay with it.
+
+[A patch](patches/replay-feed.patch) changes both: a source is let go when 256 of its messages are left, and lanes go ahead of a backlog. The second alone gave gaps of 7.64 to 7.90 s, which is no gain. FEEDRESULT
