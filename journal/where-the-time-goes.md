@@ -163,13 +163,17 @@ To reach 0.8, the steps alone would have to be well below that.
 
 ### The least that one loss can cost
 
-This is *calculated*, as the mean over all moments of the loss. A loss costs 3.45 s of detection, 1 s for the restore and for repairs beside the replay, and a part of the work since the last checkpoint.
+This is *calculated*, as the mean over all moments of the loss. A loss costs 3.45 s of detection, 0.5 s for the restore and for repairs beside the replay, and a part of the work since the last checkpoint.
 
 | Seconds added to a run of | 90 s | 150 s |
 |---|--:|--:|
-| Checkpoints of 1.2, 1.0 and then 0.8 s, a replay of 0.63, and [the interval as it is chosen](choosing-the-interval.md#the-rules-as-built) | 16.4 | 19.5 |
-| The same at the best fixed interval, of 13 and 19 s | 14.5 | 17.2 |
+| Checkpoints of 1.05, 0.85 and then 0.72 s, [a replay of 0.76](replay.md#how-far-replay-is-from-its-limit), and [the interval as it is chosen](choosing-the-interval.md#the-rules-as-built) | 17.0 | 19.9 |
+| The same at the best fixed interval, of 14 and 18 s | 14.4 | 17.2 |
 | The limits: [checkpoints of 0.34 s](cost-on-full-cores.md#the-limit), a replay of 0.55, which is the program's arithmetic, and 3 s of detection alone | 8.8 | 10.5 |
 
 **So even at every limit a run of 150 s takes 1.07 of its own steps, and the target of 0.95 needs steps that take 0.88 of Open MPI's.** As it is, they would have to take 0.82.
-The rule for the interval is 2 s from the best. It does not know that exactly one loss will come, and to tell it so would only fit it to this benchmark.
+The rule for the interval is under 3 s from the best. It does not know that exactly one loss will come, and to tell it so would only fit it to this benchmark.
+
+**The row `losses` was tried again with three sizes, and gave no ratio.** With 256 and 32 MiB the host was busy, Open MPI itself took 1.3 and 1.8 times its usual time, and a limit on the whole command ended Regrow's runs.
+With `--state 1024 --seconds 60` the host was quiet. Open MPI took 57 s, and **Regrow had not ended after about 115.** Its record was not kept, so it is not known whether that was slowness or a hang.
+The likely cause is that such ranks' shares [do not all fit in memory](cost-on-full-cores.md#every-target-and-what-stops-it), and that five stores share one disk. That build also had a fault, since mended, by which ranks stopped returning to their cores. The target there is 1.10.
