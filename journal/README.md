@@ -437,6 +437,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script or a child took an outage for a missing file](bugs/script-looks-in-an-outage.md) | only a rank's own looks waited |
 | [Exact timers counted the daemon's work](bugs/timers-count-the-daemon.md) | each reading woke the daemon, which took the rank's core |
 | [A successor wrote before it had its lock again](bugs/writes-before-the-lock.md) | the writes that it had held back came first |
+| [A write that was held back undid a later one](bugs/held-write-undid-a-later-one.md) | a checkpoint had it, and the later one was not held |
 | [A restart waited for the job directory](bugs/marks-hold-up-a-start.md) | the daemon looked for the marks of earlier incarnations first |
 | [A file call could wait for room in the sender log](bugs/file-call-waits-for-room.md) | it appended acknowledgements, where no checkpoint is taken |
 | [`MPI_Waitany` starves all sends but the first](bugs/waitany-starves-renewed-sends.md) | open: complete sends share one handle |

@@ -141,6 +141,17 @@ fn a_rank_that_is_stopped_in_doubt_of_its_writes_is_not_halted_by_those_of_anoth
 }
 
 #[test]
+fn a_write_that_a_checkpoint_holds_in_doubt_does_not_undo_a_later_one() {
+    let program = Program::new("overwritten_in_doubt.c", "");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
+    job.wait_for_line("begun").kill_machines(&["m0"]).wait_for_recovery();
+    job.stop_with_archive();
+    job.resume("--machines 5").tell("go").wait_for_line("overwritten").kill_rank(0).wait_for_recovery();
+    job.tell("stop");
+    assert_eq!(job.finish().read("log"), "new");
+}
+
+#[test]
 fn a_rank_that_writes_a_file_has_not_caught_up_while_it_is_behind_its_output() {
     let program = Program::new("held_before_printing.c", "");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);

@@ -166,8 +166,13 @@ impl Written {
     }
 
     pub(super) fn hold_back(&mut self, position: u64, start: u64, bytes: &[u8]) {
-        let end = start + bytes.len() as u64;
-        for edge in [start, end] {
+        self.supersede(start..start + bytes.len() as u64);
+        self.held_back.insert(start, (position, bytes.to_vec()));
+    }
+
+    /// Drops what is held of a range that has been written again, since to make that would undo the later write.
+    fn supersede(&mut self, range: Range<u64>) {
+        for edge in [range.start, range.end] {
             if let Some((&first, (made, earlier))) = self.held_back.range_mut(..edge).next_back()
                 && first + earlier.len() as u64 > edge
             {
@@ -175,8 +180,7 @@ impl Written {
                 self.held_back.insert(edge, rest);
             }
         }
-        self.held_back.extract_if(start..end, |_, _| true).for_each(drop);
-        self.held_back.insert(start, (position, bytes.to_vec()));
+        self.held_back.extract_if(range, |_, _| true).for_each(drop);
     }
 
     /// The first place where the file has more than it had at the latest digest, and than replay has written since. If
@@ -343,6 +347,9 @@ impl Session<'_> {
         let may_be_lost = file.found.at.host.is_none() || run.is_in_doubt && !run.was_made_here();
         if may_be_lost && !has_arrived {
             written.hold_back(run.position, start, &bytes[..len]);
+        } else if !written.held_back.is_empty() {
+            // A checkpoint that was taken in doubt has brought those.
+            written.supersede(start..end);
         }
         if at.is_none() {
             file.found.offset = end;
