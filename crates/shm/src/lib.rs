@@ -135,6 +135,10 @@ pub mod fd {
 
 /// The machine's own clock, which goes on while it is suspended. Both ends measure leases by it.
 pub fn clock() -> std::time::Duration {
+    // A model must take the same steps each time that it is run.
+    if cfg!(loom) {
+        return std::time::Duration::ZERO;
+    }
     let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
     std::time::Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
