@@ -14,3 +14,9 @@ A descriptor does not say whether its array is [a copy that ends with the call](
 The dumps have no promised format. What is not recognized is left to the library's own checks.
 
 An independent test found that CMake did not recognize a wrapped linker in the output of `-v`, and that the dumps' random path was in `compiler_options()`. A command that only links is not wrapped, and the path is a descriptor's.
+
+## Data that looks like a heap
+
+A unit test of the library's own check began to fail in most runs, with no change to that code. Its ten records all held 97 before the component, which is the size word of a block of ten reals.
+The walk from that false block left the array, and came down on a true block, whenever one of 64 bytes followed. So the pointer was taken for an array with an unset span. The test had passed by the heap's layout.
+It now fixes what follows the array, and an expected failure has the bad layout. A walk from the heap's start would be a proof, at a cost for each block, and was not built.
