@@ -350,7 +350,13 @@ impl Job {
             let Some(process) = rank.pid.and_then(Process::find) else { return false };
             let maps = process.read("maps");
             // A program that was built for Open MPI has that library behind Regrow's.
-            let is_other = |line: &&str| !line.contains(regrow) && !line.contains("/libmpi.so.40.");
+            let asks_for_regrows = || {
+                let program = std::fs::read(format!("/proc/{}/exe", process.pid)).unwrap_or_default();
+                rank.incarnation == 0 && String::from_utf8_lossy(&program).contains("libmpi.so.12")
+            };
+            let is_excused = maps.contains("/libmpi.so.40.") && !asks_for_regrows();
+            let is_other =
+                |line: &&str| !(line.contains(regrow) || is_excused && line.contains("/libmpi.so.40."));
             let foreign = maps.lines().filter(|line| line.contains("/libmpi")).find(is_other);
             assert_eq!(foreign, None, "rank {} has loaded another MPI", rank.rank);
             // A fault that is aimed at it would find it gone.
