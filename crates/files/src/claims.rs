@@ -562,6 +562,24 @@ impl Log {
         })
     }
 
+    /// Where in `what` these `ranks` have ended changes since then, as far as their entries have been kept.
+    pub(super) fn ended_in(
+        &self,
+        ranks: impl Fn(u32) -> bool,
+        what: &Claim,
+        since: Tick,
+    ) -> Result<Vec<Range<u64>>> {
+        let mut ranges = Vec::new();
+        self.has_entry(ranks, since, |entry| {
+            let claims = entry.overlapping(std::slice::from_ref(what), since);
+            ranges.extend(
+                claims.filter(|it| entry.stage == Stage::Ended && it.is_exact()).map(|it| it.range.clone()),
+            );
+            false
+        })?;
+        Ok(ranges)
+    }
+
     /// Whether another rank or a child may have changed `file` since then, other than by appending.
     pub(super) fn has_another_rewritten(&self, file: Key, since: Tick) -> Result<bool> {
         let what = [Claim::whole(file, Action::Write)];
@@ -576,12 +594,12 @@ impl Log {
         &self,
         ranks: impl Fn(u32) -> bool,
         since: Tick,
-        is_wanted: impl Fn(&Entry) -> bool,
+        mut is_wanted: impl FnMut(&Entry) -> bool,
     ) -> Result<Option<bool>> {
         let mut has_all = true;
         for (rank, parts) in self.parts()?.into_iter().filter(|it| ranks(it.0)) {
             let (entries, is_all) = self.entries_left(rank, &parts, since)?;
-            if entries.iter().any(&is_wanted) {
+            if entries.iter().any(&mut is_wanted) {
                 return Ok(Some(true));
             }
             has_all &= is_all;

@@ -18,6 +18,7 @@ mod world;
 use clap::{Parser, ValueEnum};
 use scenario::Scenario;
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use sweep::Verdict;
 use world::Fault;
@@ -29,6 +30,9 @@ struct Options {
     /// How many to sweep.
     #[arg(default_value_t = 1)]
     count: u64,
+    /// Use programs in which the other ranks write over parts of one write of rank 0's, at most so many bytes at a time.
+    #[arg(long)]
+    overwrites: Option<NonZeroUsize>,
     /// Trace one run with these faults, such as kill@120.
     #[arg(long, value_parser = parse_fault, num_args = 0..)]
     trace: Option<Vec<(usize, Fault)>>,
@@ -48,12 +52,12 @@ fn main() -> ExitCode {
     let options = Options::parse();
     processes::prepare();
     if let Some(plan) = &options.trace {
-        println!("{}", sweep::run(&Scenario::new(options.seed), plan, true).0);
+        println!("{}", sweep::run(&Scenario::new(options.seed, options.overwrites), plan, true).0);
         return ExitCode::SUCCESS;
     }
     let mut tally = BTreeMap::<String, [u32; 4]>::new();
     for seed in options.seed..options.seed + options.count {
-        let scenario = Scenario::new(seed);
+        let scenario = Scenario::new(seed, options.overwrites);
         sweep::sweep(&scenario, &options.choice, |plan, verdict| {
             let column = match verdict {
                 Verdict::Right => 0,

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use libc::*;
 use regrow_sys::{Returned, Syscall};
 use std::ffi::CString;
+use std::num::NonZeroUsize;
 
 const STRIPE: usize = 10;
 
@@ -79,6 +80,23 @@ pub fn generate(rng: &mut Rng, ranks: usize, has_alike_lines: bool) -> Vec<Vec<A
             actions.push(Action::Barrier);
         }
     }
+    all
+}
+
+/// Rank 0 fills a stripe, and in each later round another rank writes over some of that, at `most` so many bytes at a time.
+/// Nobody reads it.
+pub fn generate_overwrites(rng: &mut Rng, ranks: usize, most: NonZeroUsize) -> Vec<Vec<Action>> {
+    let mut all = vec![vec![Action::Open(Unit::Data, c"data".into(), O_RDWR)]; ranks];
+    all[0].push(Action::Write(Unit::Data, "#".repeat(STRIPE), Some(0)));
+    for _ in 0..6 {
+        all.iter_mut().for_each(|actions| actions.push(Action::Barrier));
+        let (rank, text, start) = (rng.usize(1..ranks), text(rng), rng.usize(..=STRIPE / 2));
+        for at in (0..text.len()).step_by(most.get()) {
+            let piece = text[at..].chars().take(most.get()).collect();
+            all[rank].push(Action::Write(Unit::Data, piece, Some(start + at)));
+        }
+    }
+    all.iter_mut().for_each(|actions| actions.push(Action::Barrier));
     all
 }
 

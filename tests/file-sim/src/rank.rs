@@ -140,7 +140,8 @@ pub fn run(scenario: &Scenario) -> ! {
     if is_last {
         // This is its daemon's part, so no fault is meant for it.
         with_world(|world| world.last_step = world.steps.len());
-        let doubts = regrow_undo::fence::set_all(Path::new(JOB), false).unwrap();
+        let doubts = regrow_undo::fence::set_all(Path::new(JOB), false)
+            .unwrap_or_else(|error| vec![error.to_string()]);
         doubts.iter().for_each(|doubt| with_world(|world| world.doubt = Some(doubt.clone())));
     }
     end()

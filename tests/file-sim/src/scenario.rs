@@ -3,6 +3,7 @@
 use crate::model::{Model, System, WORKING_DIRECTORY};
 use crate::program::{self, Action, Memory};
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 
 pub type Results = BTreeMap<String, Option<Vec<u8>>>;
 
@@ -39,12 +40,16 @@ pub fn model_with_inputs(system: System, machines: usize, ranks: usize) -> Model
 }
 
 impl Scenario {
-    pub fn new(seed: u64) -> Scenario {
+    pub fn new(seed: u64, overwrites: Option<NonZeroUsize>) -> Scenario {
         let mut rng = fastrand::Rng::with_seed(seed);
         let system = [System::Own, System::Coherent, System::Nfs, System::Nfs][seed as usize % 4];
         let (ranks, machines) = (rng.usize(2..4), if system == System::Own { 1 } else { rng.usize(3..5) });
         let has_alike_lines = seed % 8 < 4;
-        let programs = program::generate(&mut rng, ranks, has_alike_lines);
+        let programs = if let Some(most) = overwrites {
+            program::generate_overwrites(&mut rng, ranks, most)
+        } else {
+            program::generate(&mut rng, ranks, has_alike_lines)
+        };
 
         let mut model = model_with_inputs(System::Own, 1, ranks);
         let (mut memories, mut answers) = (vec![Memory::default(); ranks], vec![Vec::new(); ranks]);

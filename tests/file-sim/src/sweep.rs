@@ -141,6 +141,8 @@ fn is_excused(scenario: &Scenario, verdict: &Verdict, plan: &Plan) -> bool {
             true
         }
         (Verdict::Halt(text), [(_, Fault::Lose)]) => text.contains("creating /work/run/won"),
+        // A pause just after a call looks like one within it.
+        (Verdict::Halt(text), [(_, Fault::Pause)]) => text.contains("was paused in the middle of changing"),
         (Verdict::Halt(_) | Verdict::Doubt(_), [] | [(_, Fault::Kill | Fault::Lose)]) => false,
         _ => true,
     }

@@ -45,6 +45,11 @@ fn a_late_append_that_another_rank_has_cut_off_leaves_a_doubt() {
 }
 
 #[test]
+fn a_late_write_that_other_ranks_have_hidden_in_part_leaves_a_doubt() {
+    ["6 2", "31 4"].iter().for_each(|seeds| sweep(&format!("{seeds} --overwrites 5 --only freeze")));
+}
+
+#[test]
 fn a_truncation_of_a_missing_file_is_not_given_a_servers_error() {
     sweep("2113 --only refuse");
 }

@@ -6,6 +6,7 @@ use regrow_undo::fence::Sign;
 use rustix::fs::{AtFlags, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
@@ -151,6 +152,22 @@ impl Effect {
         }
     }
 
+    /// Whether a write may have come last somewhere in the `changed` ranges. Between two of their edges, the same change came last.
+    pub fn may_show_within(&self, changed: &[Range<u64>], found: &State) -> bool {
+        let (State::Bytes(first, late), State::Bytes(_, found)) = (&self.late, found) else { return false };
+        let place = |at: u64| at.saturating_sub(*first).min(late.len() as u64) as usize;
+        // How many more ranges begin than end at each edge.
+        let mut edges = BTreeMap::<usize, isize>::new();
+        for (at, step) in changed.iter().flat_map(|it| [(it.start, 1), (it.end, -1)]) {
+            *edges.entry(place(at)).or_default() += step;
+        }
+        let mut depth = 0;
+        edges.iter().zip(edges.keys().skip(1)).any(|((&start, step), &end)| {
+            depth += step;
+            depth > 0 && found.get(start..end) == Some(&late[start..end])
+        })
+    }
+
     /// Whether `found` has other bytes than the rank has left.
     pub fn is_foreign(&self, found: &State) -> bool {
         matches!(found, State::Bytes(..)) && !self.is_changed && *found != self.own
@@ -204,6 +221,18 @@ mod tests {
             [false, true, true, false]
         );
         assert_eq!(effect.lost_in(3, b"ld.."), [(3, b"ed".to_vec())]);
+    }
+
+    #[test]
+    fn a_late_write_may_show_in_any_piece_that_other_ranks_have_written() {
+        let shows =
+            |changed: &[_], found| Effect::new(bytes("####"), false).may_show_within(changed, &bytes(found));
+        assert!(shows(&[0..9, 2..4], "ab##") && shows(&[2..3, 5..6], "###b"));
+        assert!(
+            !shows(&[0..9, 2..4], "a#c#")
+                && !shows(&[2..3, 5..6], "a##b")
+                && !shows(&[2..3, 4..u64::MAX], "a#")
+        );
     }
 
     #[test]

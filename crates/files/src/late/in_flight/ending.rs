@@ -38,7 +38,8 @@ impl Session<'_> {
         // Nobody knows what other ranks have left there, so only what differs from the call is sure to be theirs.
         // This rank may have written over the part that showed the call, and left the rest.
         let is_blurred = matches!(record.state, State::Length(_)) || watch.effect.is_overtaken();
-        let may_show = watch.has_company && (is_blurred || signs.contains(&None));
+        let may_show =
+            watch.has_company && (is_blurred || signs.contains(&None) || self.may_show_in_part(watch, found));
         let can_be_fenced = *found != State::Opaque && self.can_fence(watch);
         if is_a_threat && (may_show || !can_be_fenced) {
             return doubt::note(&doubt_about_future(&watch.story()));
@@ -46,6 +47,14 @@ impl Session<'_> {
             return doubt::note(&doubt_about_past(&watch.story()));
         }
         self.leave_note(watch, signs.into_iter().flatten().filter(|_| is_a_threat).collect());
+    }
+
+    /// Another rank may have written over a part of what the call had put back.
+    fn may_show_in_part(&mut self, watch: &Watch, found: &State) -> bool {
+        let changed = self.in_job_directory(|log| {
+            log.ended_in(|rank| !is_of(rank, &watch.name), &watch.record.claim, watch.since(log))
+        });
+        watch.effect.may_show_within(&changed, found)
     }
 
     fn may_have_read(&self, Watch { record, .. }: &Watch) -> bool {
@@ -102,6 +111,9 @@ impl Session<'_> {
                 Some(State::Opaque) => doubt::note(&doubt_about_past(&watch.story())),
                 Some(found) if fate == Fate::Unheard && watch.effect.would_harm(&found) => {
                     self.leave_to_last_rank(&watch, fate, &found)
+                }
+                Some(found) if self.may_show_in_part(&watch, &found) => {
+                    doubt::note(&doubt_about_past(&watch.story()))
                 }
                 _ => self.leave_note(&watch, Vec::new()),
             }
