@@ -58,7 +58,7 @@ The aim was 450 lines in place of 1,239. The code in the rank's library is about
 
 A change to the mode, owner or times of a directory or a link was not listed, so a moved rank missed it, with exit code 0. It is now listed as a *mark*: digests of the attribute and of its value.
 A look at that name's status leaves a doubt if a mark from another disk, or from another group, differs from the group's own on this one.
-So does any use of a name below a directory whose lost mode took a right from its owner, since that call might have failed.
+So does any use of a name below a directory with a lost mode, if that or its first denied its owner a right, since the call might have ended otherwise.
 
 | Rejected | Why |
 |---|---|

@@ -116,8 +116,13 @@ fn a_directory_is_made_again_with_its_first_mode_whatever_the_umask() {
 
 #[test]
 fn a_moved_rank_does_not_miss_that_a_directory_was_closed_to_it() {
-    let steps = "2:mkdir:/mnt/d 2:run:'chmod 500 /mnt/d' *:wait:go 2:mkdir:/mnt/d/e";
-    assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has examined /mnt/d, whose mode", "exit 1"]);
+    for (before, after) in [
+        ("2:mkdir:/mnt/d 2:run:'chmod 500 /mnt/d'", "2:mkdir:/mnt/d/e"),
+        ("2:run:'umask 277; mkdir /mnt/d; chmod 700 /mnt/d'", "2:run:'mkdir /mnt/d/e'"),
+    ] {
+        let steps = format!("{before} *:wait:go {after}");
+        assert_says(SPARE, PLAIN, &steps, "lose b; finish", &["has examined /mnt/d, whose mode", "exit 1"]);
+    }
 }
 
 #[test]

@@ -43,12 +43,13 @@ pub(super) fn list_through_descriptor(board: &Board<BorrowedFd>, cut: u64, call:
 /// Comes before a call that depends on `path`, which is on an own disk.
 pub(super) fn doubt_if_missed(board: &Board<BorrowedFd>, call: Syscall, path: &[u8]) -> Result<()> {
     let is_look = matches!(call.op(), Op::Look { at: Look::Status | Look::Access | Look::Attributes, .. });
-    let missed =
-        |it: &Lists| (is_look && it.has_lost_mark(path)).then_some(path).or_else(|| it.lost_closure(path));
+    let missed = |it: &Lists| {
+        (is_look && it.has_lost_mark(path) && !is_command(&["mkdir", "rm", "rmdir"]))
+            .then_some(path)
+            .or_else(|| it.lost_closure(path))
+    };
     let look_again = |it: &mut Lists| missed(it).map_or(Ok(None), |_| it.follow().map(|()| missed(it)));
-    if let Some(path) = with_lists(board, look_again)?
-        && !is_command(&["mkdir", "rm", "rmdir"])
-    {
+    if let Some(path) = with_lists(board, look_again)? {
         regrow_sys::doubt::note(&format!(
             "has examined {}, whose mode, owner or times the job had set on another machine's own disk",
             show(path)

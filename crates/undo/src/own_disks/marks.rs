@@ -3,7 +3,7 @@
 //! They are not made again after a move. Unlike a lost file, a lost mark says nothing of the names below it,
 //! unless it has *closed* the directory to its owner.
 
-use super::{Change, Lists, NOWHERE, upwards, within};
+use super::{Change, Kind, Lists, NOWHERE, upwards, within};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -22,6 +22,10 @@ impl Mark {
     pub fn of_mode(mode: u32) -> Mark {
         Mark { attribute: Mark::MODE, value: mode.into() }
     }
+}
+
+fn is_closed(mode: u64) -> bool {
+    mode & 0o700 != 0o700
 }
 
 /// Who has set which attribute, and where.
@@ -69,7 +73,7 @@ impl Marks {
     }
 
     fn has_closed(&self, path: &[u8]) -> bool {
-        let closes = |(it, mode): (&Setting, &u64)| it.attribute == Mark::MODE && mode & 0o700 != 0o700;
+        let closes = |(it, mode): (&Setting, &u64)| it.attribute == Mark::MODE && is_closed(*mode);
         self.0.get(path).is_some_and(|marks| marks.iter().any(closes))
     }
 
@@ -89,9 +93,14 @@ impl Lists {
                 .is_some_and(|disk| self.marks.differ(path, self.viewer.group, disk))
     }
 
-    /// The directory, at `path` or above it, that may have refused a call had it not lost its mark.
+    /// The directory, at `path` or above it, that has lost a mode which would have refused a call, or let it through.
     pub fn lost_closure<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
-        upwards(path).find(|it| self.marks.has_closed(it) && self.has_lost_mark(it))
+        let was_made_closed = |path: &[u8]| {
+            self.own
+                .get(path)
+                .is_some_and(|it| matches!(it.kind, Kind::Directory { mode } if is_closed(mode.into())))
+        };
+        upwards(path).find(|it| self.has_lost_mark(it) && (self.marks.has_closed(it) || was_made_closed(it)))
     }
 
     /// Lists again the marks that were made in an earlier boot of `computer`, whose disks have kept them.
