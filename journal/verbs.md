@@ -55,7 +55,7 @@ These are microseconds from `MPI_Send` to the end of `MPI_Recv`, in three runs o
 | shared memory, not encrypted | 1.03, 1.18, 1.01 | 2.10, 2.40, 2.20 |
 
 **The goal of 1.5 us for 1 KiB is missed there, even by shared memory.** Verbs adds about 0.9 us to that, of which the cipher is 0.25 us for 8 B and 0.55 us for 1 KiB. The three changes cannot be told from the noise.
-Three later runs gave 3.71, 5.70 and 3.86 us for 1 KiB, beside 2.2 in shared memory. No quiet computer was tried, and what all this adds to TCP and shared memory, a few branches, was not timed.
+Three later runs gave 3.71, 5.70 and 3.86 us for 1 KiB, beside 2.2 in shared memory. On a quiet computer, at 268f84d9, `bench/verbs` gave 1.95, 2.05 and 1.98 us for 1 KiB, and 1.4 for 8 B. Shared memory took 1.28 to 1.35 and 0.76. What all this adds to TCP and shared memory, a few branches, was not timed.
 
 Under `strace -c`, a rank made no call to send or receive in a second with about 160,000 round trips of 1 KiB. It yielded its core 1,293 times in long waits, and woke its daemon ten times.
 

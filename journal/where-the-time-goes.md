@@ -156,9 +156,11 @@ The two builds ran by turns on a quiet computer, each beside Open MPI.
 |---|---|---|--:|
 | f203bcb8, the last release | 1.18, 1.18, 1.17 | 2.14, 1.94, 1.87 | 3 |
 | 961ae0e8 | 1.09, 1.15, 1.19 | 2.04, 2.18, 2.21 | 6 |
+| f203bcb8, on another computer | 1.23, 1.21, 1.15 | 2.24, 2.15, 1.88 | 3 |
+| 268f84d9, by turns with that | 1.09, 1.15, 1.09 | 1.82, 1.92, 1.59 | 6 |
 
-**That is no clear gain, and the slowest steps are a little worse.** By other runs' figures, six checkpoints on full cores cost about 6 s and the stall about 11, which is all of the 9 to 16 s by which Regrow was behind.
-So three things stand in the way: a [checkpoint](one-pass.md#a-whole-job) still takes 1 s of the ranks' cores, replay is hardly quicker than the first run, and [steps](short-path.md) are no quicker than Open MPI's.
+**961ae0e8 was no clear gain. 268f84d9 won each turn, but the ranges touch.** Between the two, ranks got [cores to return to](full-cores.md). By other runs' figures, six checkpoints on full cores cost about 6 s and the stall about 11, which is all of the 7 to 16 s by which Regrow was behind.
+So three things stand in the way: a [checkpoint](one-pass.md#a-whole-job) still takes 0.7 s of the ranks' cores, replay takes 0.76 of the first run, and [steps](short-path.md) are no quicker than Open MPI's.
 To reach 0.8, the steps alone would have to be well below that.
 
 ### The least that one loss can cost
@@ -177,3 +179,6 @@ The rule for the interval is under 3 s from the best. It does not know that exac
 **The row `losses` was tried again with three sizes, and gave no ratio.** With 256 and 32 MiB the host was busy, Open MPI itself took 1.3 and 1.8 times its usual time, and a limit on the whole command ended Regrow's runs.
 With `--state 1024 --seconds 60` the host was quiet. Open MPI took 57 s, and **Regrow had not ended after about 115.** Its record was not kept, so it is not known whether that was slowness or a hang.
 The likely cause is that such ranks' shares [do not all fit in memory](cost-on-full-cores.md#every-target-and-what-stops-it), and that five stores share one disk. That build also had a fault, since mended, by which ranks stopped returning to their cores. The target there is 1.10.
+
+**It was slowness.** At 268f84d9 that row ended with the right answer after 134.9 s, against 62.7: 110 s of steps, 25 s at the start and the exit, and no checkpoint that every survivor had made durable.
+That ratio of 2.15 is worse than the 1.6 to 1.8 that the last release had in other runs, though the two were not run by turns. Where its time went was not measured. With `--state 32` the ratio was 1.04, where that release had 1.8 to 1.9.
