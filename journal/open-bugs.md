@@ -29,3 +29,9 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A pointer into two or three small records, which needs gfortran 13 or later.
 - [A command that is killed as it appends on NFS](bugs/command-killed-in-its-turn.md), which needs the emulated computer.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
+
+## A halt that is not explained
+
+The emulated case `command-cut-short@4.2` failed once at 95d6dce3, while the computer's host withheld a third of its cores and the case took twice its usual time. It had passed at 268f84d9, and no change between the two touches trails.
+The job halted since the command "did not do the same when it was run again", at the change to `copy`. The machine had been lost in a later `sleep`, so no change was under way.
+The case `models/failure-in-gzip-halts` had failed with the same words under load. That was put down to a loss within the call that makes the file, and the case now waits for the first byte. Neither was reproduced, so they may share another cause.
