@@ -148,3 +148,24 @@ have ended. If it is [unwatched](../docs/scripts.md#unwatched-programs), *everyt
 Another rank that fails meanwhile with any change in doubt halts the job, as if the child had made that change too.
 
 A rank keeps 1 MiB or ten minutes of claims, whichever is more, and as much again from before.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+A rank knows a file by the identity that the file system gives it, and never by its name or size. That identity must be the same on every machine.
+Where it is not, as on sshfs without `use_ino`, a rank that moves halts the job when it next uses a file that it had open.
+
+The job halts if a rank fails that:
+
+- has mapped a file shared and writable. See mappings;
+- has a file open that another process has deleted, replaced with anything but an identical copy, or moved so far that a search of 10 s does not find it. The halt comes when the rank next uses the file. On a local disk, a checkpoint keeps an input of up to 64 MiB that you have deleted or replaced, if nobody has it open for writing;
+- has deleted a file that it keeps open, if that is over 64 MiB, if another process has it open too, or if it is on a file server and the rank had communicated since creating it. This halt also comes at the next use, and never on NFS;
+- is changing a file that another rank watches and answers in, with no message or lock between them, unless the claims show whose change came last;
+- is changing or has locked a shared file, and has only a copy of the job directory, unless all its writes had arrived;
+- opens a file under `/usr`, `/lib` or `/bin` that has been modified since its last checkpoint.
+
+If any rank changes a file under `/etc`, `/usr` or `/lib`, there is a warning, and every later failure halts the job.
+
+A few calls could reach files unseen, so they fail with a warning: `io_uring`, `io_setup`, `ioctl` on a file (but see Lustre), `F_SETLEASE`, `F_NOTIFY`, `openat2` with flags in `resolve`, `open_by_handle_at`, the `*xattrat` calls,
+and opening a file through another process's directory in `/proc`. Most programs then find another way, as on older kernels. On shared file systems other than NFS, `O_DIRECT` only drops the file's cached pages before each read.

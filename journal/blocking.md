@@ -79,3 +79,12 @@ no console has taken. A checkpoint that is fetched for a recovery or an archive 
 - A rank whose process has not been started or restored after a minute is reported. After 15 minutes it is tried on another machine, and in the end the job halts.
   So is one whose part of an archive gives no bytes for 15 minutes.
 - The daemon locks its own code in memory. Beyond `ulimit -l` it can only read it in beforehand, and the kernel may evict it again.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+- A checkpoint that is fetched when memory is short waits up to 20 s for the machine's own store, and is then kept in memory all the same. A hung copy on that store costs 10 s more.
+- A rank whose spilled log or fetched checkpoint cannot be read for 15 s, or five times `--failure-timeout` if that is longer, is restarted on another machine. A job on one machine halts instead.
+- A rank whose process has not started after a minute is reported. After 15 minutes it is tried on another machine, and in the end the job halts.
+- The daemon locks its own code in memory only as far as `ulimit -l` allows.

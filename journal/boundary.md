@@ -94,3 +94,39 @@ Open MPI's time, and 43898a87 took 3.07, 3.21 and 3.17. The same command had giv
 | 3 | d473c8b0 | 29.44 | 99.27 | 3.37 | 0.4 |
 
 Each rank sent 10,100 to 10,800 messages a second, where it had sent 37,100 to 38,200. An earlier set of runs, of 6bbe6e69, gave 3.05 in its one turn on a quiet host, and 4.62 and 3.68 on an overloaded one.
+
+## What raises each doubt
+
+As of 0.3.0. [The manual](../docs/halts.md#doubts) says what to do about each.
+
+| The doubt says | Why |
+|---|---|
+| `has read a clock more or less often in replay` | The main thread waits for another with a time limit, so a restarted rank may have been shown the wrong reading |
+| `has a file in danger` | A lost machine's last call may land, or may have landed, on a later change |
+| `had fallen silent in an append to it` | A command or a script was killed, paused or lost in the middle of an append on NFS, and others have gone on |
+| `has a script or a command that could not read` | Another machine had deleted or replaced a file that it had open on NFS, so the read failed |
+| `which was free while the job was stopped` | A file that the job uses under a lock was changed between the archive and the resume |
+| `was free while that had no process` `a child that cannot be watched may have taken it` | Another process may have had a lock of the job's |
+| `that file's end is left over` | A wrapper's restored filter has not come to the end of its file, so it had written more before a failure than it has since |
+| `The ranks of its first computer have been parted` | Ranks that began on one computer have stored into one mapped file on NFS from two, or one has appended there in a signal handler, or has changed a file on GlusterFS |
+| `That is on tmpfs` | Replay has read a large mapping, and cannot tell whether another process has stored into it |
+| `has timed more work in a parallel region in replay` | The main thread got more OpenMP tasks, or other work with no recorded order, than the first time, so its clock may have stopped or run backwards |
+| `has seen a clock run backwards in replay` | The main thread read it in a signal handler that had interrupted MPI, or while another thread was in MPI. Such readings are not recorded |
+| `failed just as it sent a datagram` | Nothing shows whether the datagram left, and it is not sent again |
+| `its files could not all be stored` | A machine's own disk gave an error as the job's files were synced at the end |
+| `has ended without` `whose list cannot be read` | A file was on the own disk of a machine that its ranks have left, and was neither replaced nor deleted. A log has only its later lines |
+| `which ranks of another machine had made` | Ranks of two machines have come to share one. One has left a file under another name, has appended to or deleted the other's file on its own disk, or has removed a directory that both had made |
+| `whose mode, owner or times the job had set` | After a move, a rank has examined or listed a directory or a link on an own disk, which lacks those attributes there |
+| `cannot tell whether another rank of its first machine has made` | After a move, a rank failed in a `mkdir` on an own disk, which may have elected it |
+| `nothing proves that the file system of` | A rank has moved to another computer, and the job has changed files on a file system of an unknown kind |
+| `has written lines to stderr that may be lost` | A rank wrote over 64 MiB there between two checkpoints and failed, and its successors wrote other lines |
+| `which wraps MPI's calls, apart from another user of MPI` | A program that is not linked with MPI, such as Python, has loaded a profiling layer with one of several libraries that use MPI. It wraps the calls of all or of none |
+| `which cannot be watched, and a rank was restarted or resumed` `whether a program has run unwatched on its computers` `out of sight of the job directory` | An unwatched program may have left a file on that computer, or used a process id or a time that the restart has changed |
+| `has replayed a ... of the program's own` | Replay lacks whatever the child of that `vfork` had stored |
+| `cannot show that the child would have run the same command` | The command of a child of `fork` depends on what only that child knew, or replay has diverged |
+| `has listed the processes of its computer` `may be a script on another computer` | The script of a restarted rank has no process until its program ends, so a watcher may have taken it to have ended |
+| `on a file system that cannot tell a new file from a deleted one` | That has neither file handles nor times of birth, so a restarted rank knew its file only by the inode number, and another rank or a command had removed a file of that name |
+| `which had been running in the background and may have had work left` | A resume has gone on without that process |
+| ``whose output is missing from the log of `tee` `` | Regrow writes that log itself, and does not see what an unwatched program prints, or one that the rank has become by `exec` |
+| `has run past a time limit of its script` | A timer of the wrapper, such as that of `timeout`, has expired while a restored rank had no wrapper |
+| `with an earlier state of its script` | At the archive, the script had gone on from its wait for the program, in a trap or a second thread |

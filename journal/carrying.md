@@ -105,3 +105,18 @@ A profile of two rows beside protection off gave these microseconds for a rank a
   Its daemon then read all that followed, and sent it to the loggers. Now a rank passes on the news that something which it took to be unsafe is safe. That also stops floods sooner, as the table shows.
   Where messages go only one way, or fewer than k machines have ranks, the daemon still reads every entry.
 - **Decoding was slow for a reason that no source shows.** The decoder returned its entry through memory, and the caller's wide loads stalled on its narrow stores. It is now always inlined.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+An *observation* is a reading of a clock. Its receipt rides on lanes, ahead of each message that may
+depend on it, until it is *safe*: saved, or held by k machines, which are not all in one rack, if the job has three, or one chassis. So whoever has a message or a receipt also has every receipt
+that it depends on, unless that is safe. Recovery gathers those from the machines that can hold them, and replay observes the same again.
+
+Output, changes to files, checkpoints, exits and messages that take no lane carry nothing. They wait until the rank's own receipts are saved, and those that it has taken are safe.
+
+A daemon saves an observation's receipt within a tenth of a second and a round trip, if k loggers answer. Until then it is lost with its holders, which can be any k machines
+that are not all in one rack or chassis. So the job waits `--wait-for-machines` for that many silent machines, even if every replica set can do without them. Then it goes on only if
+the replays repeat all that others have from those ranks. Otherwise it halts, and names the lost machines.
+Ranks that are lost together may have exchanged observations that are lost with them, and that their replays make afresh. No survivor, output or file has seen those.

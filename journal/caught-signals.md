@@ -41,3 +41,16 @@ Once a script has had a trapped signal, or has done anything beside the program,
 One whose second thread uses a file, or that alone has a lock, never counts as waiting again.
 A second thread that only computes or sleeps goes on from where it was captured, when the program ends. That is a run in which it was slow, so its timers are late.
 If the script has handled a signal from outside, and ends before `MPI_Finalize`, a job that would exit with 0 halts.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/halts.md) has the short form.
+
+A rank that a signal kills is restarted. That includes signals which the runtimes of gfortran and Intel Fortran would catch. The program's handler does not run for:
+
+- `SIGSEGV`, `SIGBUS`, `SIGFPE`, `SIGILL`, `SIGABRT`, `SIGTRAP` or `SIGSYS` from outside the job, or a memory error that the kernel reports;
+- `SIGTERM`, `SIGINT`, `SIGHUP`, `SIGQUIT`, `SIGXCPU` or `SIGXFSZ` from outside the job, if it is the same function as the handler of `SIGSEGV`.
+
+The program's own faults do reach its handler, and if that exits with a code, so does the job. If it reads files, as for a backtrace, a fault that does not repeat halts the job. The handler of a shared libgfortran is exempt, unless stderr is a file.
+
+The job ends only if the rank dies this often without getting any further, in sends and receives. Faults that are three checkpoints or more apart do not count as being at the same point.

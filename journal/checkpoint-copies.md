@@ -99,3 +99,11 @@ The model check has nine small scenarios with shares. `LARGE_FIVE_SHARES` takes 
 A share on its way to a paused machine kept its place in the window that a checkpoint's deposits share. Its siblings and its stand-in waited 2 s for it, and so did ranks whose logs were full.
 `audit/frozen/check build bystanders-of-a-silent-rank` failed in 8 runs of 16, and in none of 6 with whole copies. A deposit now leaves the window once another makes up for it.
 With that it failed in none of 14 runs, and in 4 of 31 on a computer with six times as many threads as cores. The three of those that were examined stood still for 1.1 to 1.2 s, where the limit is 1, in checkpoints with whole tails.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+A checkpoint of 16 MiB or more is cut into *shares* by a Reed-Solomon code, each on another machine, and at most k-1 in a rack if there are three. Any k-1 shares may be lost.
+A machine keeps them in memory if that has room, and otherwise in its store. Either way they go with its daemon, so only an archive outlasts the loss of all machines.
+A checkpoint is stored as k whole copies if it is smaller, if it mostly repeats the last one's sender log, or if no more than k stores are well.

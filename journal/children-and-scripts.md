@@ -107,3 +107,27 @@ An independent review read a child's pipe through `/dev/fd/N` and `/dev/stdin`, 
 followed only through `dup`. Now a descriptor that is opened takes the state of the listed pipe with the same inode, and every
 duplicate of an output is diverted with that output. A pseudo-terminal is not recorded, since what it holds cannot be put back:
 replay halts at a child that ran while the rank had one.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/scripts.md) has the short form.
+
+**What is restored.** A script gets back the id by which it knows itself, its open files, its working directory and any lock that it shares with the program. Output that is redirected to a file comes out whole, and so does `./model | tee log`.
+Regrow writes the log of that `tee` itself. So an unwatched program whose stdout or stderr leads there, or one that the rank becomes by `exec`, leaves a doubt. One that `--trust` names is traced then.
+Other filters, and processes in the background, come back too.
+
+**What is not.** A restored rank has no `timeout` around it, and leaves a doubt once it has run past that limit. With any of the following there is a warning at the first checkpoint, and the rank's failure halts the job:
+
+- a static shell, or a process beside the rank that cannot be captured;
+- a pipe on the program's input that is not complete within 1 MiB and two seconds;
+- a named pipe, a socket, or a lock that the script alone has.
+
+From a failure until the program ends, the script has no process. So wait for a file and not for a process: a listing such as `ps` then leaves a doubt, and any use of the script's id but `kill -0` halts the job.
+Halts explains the rarer cases.
+
+**Signals.** A rank that dies of a signal after `MPI_Init` is restarted, whatever its wrapper would do next. One that its own script ends, as `timeout` does, has not failed.
+Once a script has had a trapped signal, or has done anything beside the program, a failure halts the job until a checkpoint has found it simply waiting again. A resume from before that leaves a doubt.
+A script whose second thread uses a file never counts as waiting again.
+
+If `SIGKILL` or `SIGTERM` ends the program or a command before `MPI_Init`, and before any change, the rank starts afresh, up to twice. It does not if the process raised the signal itself, or had used half of the script's `ulimit -t`.
+**As under MPICH,** a script goes on after any other death of a command, or of the program before `MPI_Init`. So use `set -e`, or exit with the program's code.

@@ -59,3 +59,29 @@ are translated.
 Python hashes addresses, and uninitialized padding holds them. Turning off randomization is not enough: what Regrow itself
 allocates depends on timing and on replay. So the library has a heap of its own (`dlmalloc`), and keeps that and its mappings
 far from the program's. The same heap makes it safe to be called from inside `malloc`.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/limits.md) has the short form.
+
+- `rdtsc` in generated code, in assembly with no unwinding tables, and in a program or library that contains LLVM's or Intel's OpenMP, TBB, Abseil, OpenBLAS or Julia, or has an `rdtsc` with no room for a jump. Do not compare such counts with recorded ones.
+
+The cycle counter (`rdtsc`) is one of these clocks, and takes about 0.4 µs to read. It keeps the rate of the rank's first computer.
+A restarted rank is shown its predecessor's readings, and then its clocks jump to the true time. After a resume, only the calendar counts the time since the archive.
+As on any two machines, readings on two ranks can be equal or in the wrong order, even with a message between them.
+
+Sleeps and timed waits last through checkpoints and restarts, and a timer or a wait for another thread gets the time that it had left at the checkpoint. In a program with one thread, replay leaves out a sleep of up to 0.1 s after a test or probe that found nothing.
+
+Readings are cheap, because their receipts travel with the rank's messages. A send waits for the loggers only:
+
+- after more than about 1,000 readings in a row;
+- after a test, an `MPI_Iprobe` or an `MPI_Cancel`, and after any match or choice that was not forecast;
+- if it has no lane, as to a rank that is seldom sent to.
+
+In a job with few and large racks, receipts travel far, and can outweigh short messages.
+
+**A replay that takes more or fewer readings than the first run leaves a doubt,** and halts the job if such a reading had been sent, printed or written.
+That happens when the main thread waits for another with a time limit, as in `future::wait_for`. Waits without a limit are safe, and so are those of Python's `threading`, `queue` and `concurrent.futures`.
+Where the order of threads is not recorded, readings in OpenMP's parallel regions may differ in number, if the program is linked with its runtime and does not load it later.
+A replay that takes more of them leaves a doubt, since the clock may then stop or run backwards. One that takes fewer leaves none.
+In replay, compare such a reading only with the same thread's in that region. The main thread may be shown the length of a task that it had the first time.

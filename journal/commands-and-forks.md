@@ -45,3 +45,31 @@ A child of `fork`, or of Python's `subprocess`, puts its command together itself
 comes to the same command. It does not if the child runs several commands, or if its command depends on its own id, the time, a file or a call that failed.
 
 A process counts as [unwatched](../docs/scripts.md#unwatched-programs) once it makes a 32-bit call, or its own `clone`, `fork` or `sigaltstack`, as Go's runtime does. So does a child of `clone` that runs beside the rank in its memory.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/scripts.md) has the short form.
+
+| The rank fails | What happens |
+|---|---|
+| with a child that is running, or after it has called `exec` | The job halts, unless the command can be run again. |
+| with a process in the background, unless it has seen that gone at a checkpoint or at the end of a later command | The job halts. See monitors. |
+| after a child has ended that it has not waited for | The job halts, unless the rank has since begun a send or a receive, or a durable checkpoint has followed. |
+| after a signal handler has reaped a child, as that of a static libgfortran does | The job halts, unless a checkpoint has followed. |
+| after starting a child that could use its shared memory, a socket, a pseudo-terminal, an `eventfd`, or a pipe of a second thread | The job halts, unless a checkpoint has followed. |
+| after a `vfork` of its own | Replay leaves a doubt, since it lacks what that child stored in the rank's memory. |
+| after a child of `fork` or `subprocess` ran several commands, or one that depends on its own id, the time, a file or a failed call | Replay leaves a doubt, since it cannot show that the command would be the same. |
+
+If a rank fails while it waits for a command, such as `gzip`, `cp` or `ncdump`, its successor runs that again. The second run is shown the files and the date as the first found them.
+Changes that the first had made are skipped, so each is made once and none is taken back. After `popen`, `posix_spawn`, `fork` or Python's `subprocess`, the rank must have done nothing but wait for the command or its first output.
+
+The job halts instead if:
+
+- the second run asks for other changes, as when a name or a line has a random number or a process id in it, or needs more than 4 KiB of a file that has been overwritten since;
+- before a change, the command had looked at another process, as `ps` and `kill -0` do, or at `/proc` for more than itself and the machine, or a traced program had read the date;
+- the failure came within a call that appends, or changes a name or an attribute. Within any other write it can leave a doubt;
+- the command had opened a device or a named pipe, sent a signal, used a socket or a lock other than HDF5's for reading, or run an unwatched program;
+- it had made over 2,000 small changes, read the date or small pieces of files some hundred thousand times, or written to a deleted file, through a mapping, or on a file server other than NFS;
+- the rank has moved, and the command had used an own disk, or the new machine has only a copy of the job directory.
+
+Each change costs two small writes in the job directory. Up to 4 GiB of files that a command has opened and then deleted take room there until it ends.

@@ -99,3 +99,34 @@ In the simulated network of `cargo test -p regrow-control --test network within_
 - Recorded datagrams can be replayed. That is harmless, but for the hello of a daemon that the roster does not
   list (never admitted, or lost over 128 losses ago), under a name that nobody holds. That adds a machine
   which does not exist, until it is found silent.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+**Some ranks count as failed though they still run.** Nothing that they do afterwards counts.
+
+- Their machine has been silent for `--failure-timeout`, even if it was only paused or cut off.
+- Their machine has had bad links for 10 s, or could open no connection for its checkpoints for half of `--wait-for-machines`.
+  One bad link is first gone round, through a third machine and more slowly, for `--wait-for-machines`. A recovery that needs that link for its checkpoint moves to another machine. If messages still pass there, it does so after `--wait-for-machines`.
+  Where many links are bad, machines are replaced ever more slowly. After `--wait-for-machines` the job replaces one end of each if it can, and otherwise halts.
+- Their checkpoints' connections have failed for twice `--wait-for-machines`, as when their machine loses large packets.
+- Their machine's store has lost part of their sender log, or cannot take a checkpoint that does not fit in memory and cannot wait.
+
+Only with `--rebalance-after` is a rank moved off a crowded or slow machine. It gets a new process, and repeats no step that anyone has seen.
+
+**Survivors can be delayed** by these:
+
+| Cause | Delay |
+|---|---|
+| A logger falls silent, or is slow. | about 10 ms each time, until it counts as gray |
+| k or more of a rank's replicas are silent. | until they answer |
+| A rank's log is full, and one of its receivers, or of theirs, is silent or cannot store its checkpoint. | from a quarter of a second to a few seconds. Tails of over 64 MiB add a second for each 32 MiB, and those that may not fit the stores `--wait-for-machines` |
+| A neighbour is stopped or killed while it reads a lane for its machine. | up to half a second |
+| The network loses a rank's last short message before that rank computes for long. | until the rank next sends there or waits, and at most about 3 s |
+| A rank fails before a busy receiver has taken all that it had sent. | the rest comes when replay has got a second beyond it |
+| Ranks that talk to each other fail together. | their new messages come when the slowest has replayed, or, if they are more than 25, when no rank is recovering |
+| A machine that a recovery needs is paused or cut off: that of a rank which the lost one has talked to, or, if a machine was lost, a logger. After the loss of a dozen machines, any. | the recovery waits until it answers, or counts as failed |
+| A machine that leads the voters, or passes their decisions on, is paused during a recovery. | up to a third of `--failure-timeout` |
+| Any machine is silent while a rank makes or takes 32 MiB of receipts of clock readings. | that rank does without lanes, and is several times slower, until up to 20 s after the silence |
+| One link is bad. | about 7 s, once |

@@ -29,3 +29,14 @@ Now a restore, and each later start of a thread or a process, first uses up ids 
 
 `sched_getcpu`, `/proc/cpuinfo`, the topology in `/sys`, network addresses, and the ids in the rank's own `/proc/self/status` describe the present computer and process.
 So a moved rank cannot bind a socket to the address of its host's name. To resolve that name to the present computer would give packed ranks one address, by which programs tell nodes apart too.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/limits.md) has the short form.
+
+- The device number of each file system, if it is mounted at the same path.
+
+- The ids of the process, its threads, its group and its session, and memory addresses. Ranks run without address space randomization.
+- The host's name, its count of processors, and the cores that the rank may use. A rank that has moved or been resumed is shown its first computer's, and so are its commands, which know it by its first id.
+  A socket that it binds to that name's address gets the present computer's, and only that process can reach it by the name. `regrow status` says where the rank really is.
+- What `getifaddrs` said in the thread that called `MPI_Init`. After a move, a new call lists the present computer's interfaces.

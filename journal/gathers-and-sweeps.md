@@ -80,3 +80,12 @@ While any machine holds carried receipts, *sweeps* go along the same tree, up to
 and so may be freed. A lost machine may have been a holder of any. So it counts against `can_lose`, and a drained one stays, until a sweep of the new era has ended (`control/src/rules/sweeps.rs`).
 
 A send is held after all if it follows more than 4 KiB of the rank's own new receipts, or would need a frame of over 32 KiB. A rank whose ring is full does without lanes for a while. So does one that has 32 MiB of carried receipts, which a silent machine keeps from being freed.
+
+## Where it is in the code
+
+As of 0.3.0. [The manual](../docs/architecture.md) has the short form.
+
+1. A rank's loggers note each machine to which it gets a lane (`machine/peers.rs`). Each write there begins with the receipts that are not yet safe and that its streams have not had, whoever made them.
+2. The receiver copies them into a ring that its daemon can read even after a crash, and counts its machine as a holder. Only then does it take the payload.
+3. With k holders, in two racks if the job has three, a receipt is safe, and goes no further.
+4. The daemon saves its ranks' receipts at its next tick. *Sweeps* along a tree of the machines then tell the holders that they may free them (`machine/sweeps.rs`).

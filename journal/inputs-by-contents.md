@@ -47,3 +47,15 @@ A user edits a namelist and resumes, as with a model's own restart. The ranks go
 
 The job's own changes should not be named. So a file counts only if it is older than the job, and a rank that has read one and then changes it, or finds other contents there, marks it.
 One that only a command or another rank changes is named at each resume, which is true, if needless. Nothing depends on the list, so no error in it stops anything.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+A file that the job only reads is known by its contents. It may be touched, or replaced by an identical copy at the same path, while the job runs or is stopped. That includes a file that is open for writing but never written, as in Fortran.
+A running rank keeps the file that it has. A restarted one takes the copy only if it cannot find the original, for which it searches for 1 s, or for 10 s if it may write the file or the job may have moved it.
+
+Regrow learns the contents of a file of up to 64 MiB when it is opened. Of a larger one it learns up to 256 MiB at each checkpoint of each rank that has it open, and accepts no copy until all is known.
+
+**A resumed job does not read its settings again,** so an edit to a namelist has no effect. `regrow resume` and its `--check` name each file that has changed since the ranks read it.
+They know of each rank's first 64 inputs of up to 1 MiB that are older than the job, but not of those on the own disks of several hosts.

@@ -79,3 +79,16 @@ the others wait for as long as copying should take. This has not been measured o
 
 - A plugin that no rank has loaded yet is unknown. If it is rebuilt first, ranks get the new build, as under any MPI.
 - A rank in a mount namespace of its own, or one that is started by naming the loader, cannot have its code kept. It warns, and is not restarted.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/limits.md) has the short form.
+
+You may recompile, overwrite or delete the program, its libraries, its script and Regrow itself. Ranks run copies that are kept in `JOB/code`, so restarts and resumes use the build that the job began with.
+Commands that a rank runs are not kept, and run as they are installed. The program still sees its own paths in `argv[0]`, `/proc/self/exe`, `$ORIGIN` and `dladdr`. The job directory needs about 40 MiB and the program's size for this, and must not be mounted with `noexec`.
+
+- Once a rank runs, `dlopen` gets a copy of what is at the path now, since the job itself may have replaced or deleted it. The rank warns if that has changed since the job first used it, and replay gets it as it was.
+  So leave alone the plugins and Python modules that ranks have yet to load. The same holds for what a wrapper runs after the program.
+- A file that you have no right to change, such as one of the system's, stays the build that the job first used.
+- Commands that a rank runs are whatever is installed at the time.
+- A lost or damaged copy is made again from the original. The job halts if no machine has either.

@@ -122,3 +122,22 @@ The feedback above was not known yet, and may have been the real cause. **A mast
 - With protection on, every byte also goes to memory that may never have been touched, and heavy traffic soon waits for checkpoints.
 - Under `--encrypt` there are no lanes between machines.
 - Daemons tick in step only if their machines' clocks agree.
+
+## Where it is in the code
+
+As of 0.3.0. [The manual](../docs/architecture.md) has the short form.
+
+1. The sender appends to its log as before. If nothing holds the bytes, it ships them itself (`shm/src/lane/sending.rs`): into the receiver's ring within a machine, and otherwise with one write for all its receivers on that machine.
+2. Any of those receivers that is waiting reads the socket, and fills the others' rings too (`shm/src/lane/receiving.rs`).
+3. Both ends keep their positions in shared memory. The daemons read those ten times a second, and sleep in between.
+
+The daemon ships whatever a rank has left behind. When anything about a lane is wrong, the daemons retire it, and repair its streams as after a lost frame. `protocol/src/lane/mod.rs` has the rules that make this safe.
+
+Between machines, short writes in quick succession go as UDP datagrams. At the first doubt the sender repeats them on the lane's connection (`shm/src/lane/wire/datagrams.rs`).
+
+With `--network verbs` the same records go on in a window of the receivers' memory, which the sender writes by RDMA (`shm/src/lane/window`). The daemons arrange that (`node/src/lanes/windows.rs`).
+
+Each end sums a payload once, into its stream's digest (`protocol/src/rank/envelope.rs`).
+A stream that long messages overrun moves to a wider ring, and its sender stays in the MPI call for a while to ship them (`shm/src/rank_end/linger.rs`).
+Within a machine the receiver reads the longest straight from the sender's log (`shm/src/lane/loan.rs`).
+A waiting rank spins for a while, and then sleeps (`shm/src/spin.rs`). Where ranks fill a machine each has its own core, to which it returns if the scheduler has moved it in with another (`shm/src/displacement.rs`).

@@ -49,3 +49,13 @@ Linux 7.3 sent it only when nobody held the *file*, by when the rank has given u
 
 The case `lost-lock` once ended with a doubt after its resume, though only ranks had written the file. The guess is that the holder of a range had recorded a cached version of it,
 so that is now asked of the server. **The guess is not confirmed.** The case `locked-part`, which was written to show it, passes without the change, and a dozen more stops did not repeat the doubt.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+A rank's locks outlive its failure, as far as the job's own processes are concerned. The kernel frees them, though, so another program could take one.
+A restarted rank therefore checks the locked file, and every file that it uses under that lock, for changes that the job did not make. The lock of an HDF5 or netCDF-4 file counts only for that file.
+Any such change, even a `touch`, halts the job after a failure, and leaves a doubt after a resume. A lock that only a script holds always leaves a doubt after a resume.
+
+Where files' times are in whole seconds, as on Lustre, a failure may halt the job if a file was changed in the second in which the lock was taken.

@@ -48,3 +48,14 @@ None of these was built.
 | A command borrows a lock | It locks a file of the job directory instead | After `flock 9` the lock belongs to the shell's description, and outlives the process that would have that file |
 | | A record that lasts until its family has gone | A script that takes the lock twice would wait for itself |
 | A rank borrows on another file server | Trust a holder that has outlived every lease | That machine may be cut off from the other server alone, and the lock there may be an outsider's |
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+A machine that is paused keeps its locks, and on NFS 3 so does one that is lost. Ranks then go on under that lock, with a warning, and still exclude each other. Other programs cannot lock the file meanwhile.
+In these cases the job waits five minutes and halts, unless you restart that machine or have the server drop its locks:
+
+- The machine was lost in the instant in which it took or released the lock.
+- A child or a script wants the lock, or the lock is a shared one and they have had one on that file.
+- The file is on another file system than the job directory, unless both are NFS 3, or the job directory is on an own disk.

@@ -45,3 +45,12 @@ A rank that fails between its own `open` and its `ioctl` gets the directory's la
 ## Without `flock`
 
 A killed daemon's store is cleared only under its lock, since a new daemon may have opened it. With `noflock` nothing proves that, so it stays. A store on a shared file system already draws a warning at the start.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+None of this has been run on Lustre. MPI-IO follows the hints for striping. A program may set a layout itself, by `llapi_layout_file_create`, `llapi_file_create` or its `ioctl`.
+The last two do not fail for a file that has a layout already, and take a first server of 0 for any. To read a layout, use the attribute `lustre.lov`.
+
+A lost client keeps its locks until the servers evict it, after some 100 s. Until then a restarted rank waits for the files that its predecessor wrote, and any rank may wait as it changes a file.

@@ -51,3 +51,17 @@ While a rank has a file of up to 8 MiB mapped that may be written, it looks at t
 If the file is under three seconds old, or has changed or moved since it was mapped, each look reads all of the mapping. Write-protect it before it is mapped to avoid both.
 
 Where times are in whole seconds, a rank waits up to 2 s before it maps over 8 MiB of a new file.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+| The mapping | After a failure |
+|---|---|
+| read-only, of up to 8 MiB | It is replayed, even if other ranks change the file in an order that messages or locks decide. |
+| of over 8 MiB, of a write-protected file, or private and writable | The job halts if the file has changed, or if a private, writable mapping has been altered by `mprotect`, `mremap` or unmapping a part. |
+| of over 8 MiB, or private and writable, on tmpfs | The job halts if it may have stored into that file through a mapping. Otherwise one of over 8 MiB leaves a doubt. |
+| of a file that has been deleted | Checkpoints hold it, unless it is shared and over 1 GiB. The job halts if the rank later grows it, or gives back pages that it has stored into. |
+| shared and writable | The job halts. There is a warning when it is made. |
+
+Write-protect a small file before it is mapped. Otherwise the rank looks at it after each wait, poll and use of a file, and its next send waits for the loggers. On NFS that look is a round trip, for a file of any size.

@@ -83,3 +83,22 @@ A rank syncs what it has written before it next sends, so a collective write cos
 Four model days of Veros on four ranks, writing three files every other day, made 9,737 `pwrite`s and 1,102
 `fdatasync`s (`strace -c`, daemons included). Ten days took 12.4 s with files and 6.6 s without, in one run each on a
 machine with a load above 100.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/mpi-support.md) has the short form.
+
+- **Collective calls** gather pieces shorter than 64 KiB on up to 16 ranks, which move aligned blocks of up to 8 MiB. They wait for all ranks
+  before and after, and fail on all if they fail on one. The hints are `cb_nodes`, `cb_buffer_size`, `striping_unit`,
+  `collective_buffering`, `romio_cb_write` and `romio_cb_read`.
+- **A new file on Lustre** gets the layout of `striping_factor`, `striping_unit` (rounded up to 64 KiB) and `start_iodevice` or `romio_lustre_start_iodevice`.
+- **Holes,** such as land that no rank writes, keep their bytes, or are zeros in a new part of the file. MPICH's collective writes can leave other bytes in a new part, so fill it first if you compare files.
+- **Independent and nonblocking calls** make a system call for each unbroken stretch of the file. Nonblocking and split calls have finished when they return.
+- **The shared pointer** is kept in a locked file beside the data, `.shared-pointer.NUMBER`, from the first `File_read_shared`,
+  `File_write_shared` or `File_get_position_shared` until `File_close`. As under MPICH, reading or writing in that way needs a directory
+  that can be written. Other ranks wait for one that fails in its turn. The `_ordered` calls and `File_seek_shared` need no such file.
+- **A name is bytes**, in any encoding. In Fortran it ends at a `char(0)`. A prefix such as `ufs:` or `NFS:` is left off, as under MPICH.
+- **Atomic mode** locks the bytes of each access. Other ranks wait for one that fails while it holds such a lock.
+- **`external32`** gives `MPI_LONG` and `MPI_UNSIGNED_LONG` four bytes and `MPI_WCHAR` two, and counts a view's offsets so, as the standard says. MPICH counts their sizes in memory.
+- **On NFS** the client's cache is bypassed, so MPI's consistency holds with any options for caching. Each stretch that is written waits for the
+  server's disk. Atomic mode and the shared pointer need locks that reach the server, so not `nolock` or `local_lock`, as under MPICH. Nothing else takes a lock.

@@ -58,3 +58,19 @@ The checks cost little. The best of 200 batches of the loop in [Bindings](bindin
 - A message that ends inside an element was given `MPI_ERR_TYPE`, by guessing. Our own test, run under MPICH, showed `MPI_ERR_TRUNCATE`.
 - The tests of attributes and handlers on windows cannot get past `MPI_Win_create`. They were run once with a stand-in for it, which found that a
   window with no handler of its own must use the world's too.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/third-party-tests.md) has the short form.
+
+On a busy machine, `--patience 2` doubles the time limits.
+
+Every test must pass, unless `tests/mpich/exceptions.txt` lists it. A listed test is excused only
+if its output shows the reason, such as Regrow's refusal of `MPI_Comm_spawn`, and never if it panics. It then counts as skipped, even if
+it ignores the refusal and reports no error. A whole run also fails if the list has a line that no test needs.
+
+`io/bigtype` and `io/i_bigtype` pass, but take minutes where MPICH takes seconds. Each reads 2 GiB from a file that it has
+just written, and all of that is kept for replay.
+
+The suite is configured as MPICH's own build does it, so its tests of fault tolerance, performance and GPUs are off.
+So are the runs that repeat its collectives with each of MPICH's algorithms.

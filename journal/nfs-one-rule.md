@@ -101,3 +101,20 @@ These ran once each in the emulated computer, on a heavily loaded host, and pass
 | `audit/frozen/check build --seed 472001 {files,frames}-on-nfs{3,4}` | with fences, turns and hidden names, before mappings were refreshed |
 
 There was no time for two more seeds, nor for each case of `tests/cases/nfs` on its other version of NFS and with the default mount options.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+| What | On NFS |
+|---|---|
+| MPI-IO, and so parallel HDF5 and netCDF-4 | is consistent. Each unbroken stretch that is written waits for the server's disk, so write short ones collectively |
+| Plain writes from several machines to one page of 4 KiB | keep each other's bytes. Stores through a mapping, and writes by unwatched programs, send whole pages |
+| Two changes of a directory within one tick of the server's clock | can hide a name from an NFS 3 client, unless it mounts with `lookupcache=none` |
+| A write to a file that another machine has deleted | fails with `ESTALE` |
+| A read of a file that another machine has deleted or replaced | goes on in an identical copy for a rank, which otherwise halts the job after five minutes. For a script or a child it fails, with a doubt. On NFS 4 the server may keep the file |
+| Appends from several machines | Ranks, children and scripts take turns, and wait for a rank that fails in its turn. A child or a script that falls silent in its turn is given up after a minute, with a doubt. Appends by unwatched programs, or by programs outside the job, can erase others, as without Regrow |
+| A file that a rank deletes and keeps open | stays as `.regrow-deleted-NUMBER` until the rank closes it or ends. A job that is aborted leaves that behind |
+| A file that a rank keeps open after it has been replaced, or deleted by another | usually cannot be restored. Close it first |
+| A machine that is lost while `regrow resume` is starting there | holds up other resumes for 30 s at most |
+| A console that is lost or paused | is replaced after 30 s at most by any other that is attached |

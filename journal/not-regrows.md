@@ -80,3 +80,30 @@ Each of these loses or repeats data, and was checked to have a test of its code.
 | An idle background process | `loose_ends::a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file` |
 
 The unprotected runs that [ended with no output](long-messages.md) were cut off, and their code was not kept. Nothing shows either way how they ended.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+**A machine is switched off when you say so,** by deleting the record of its unfinished call. One that is back within a minute of a resume is taken to have been rebooted before it.
+
+**A file server's client does not write its cache back over bytes that another has since written.** Of the writes that had returned, only a rank's latest are watched. Lustre, GPFS and Ceph rule it out by their locks, and on NFS Regrow uses no cache.
+
+**No result depends on a value that is not recorded.** Regrow halts if one changes what a replay sends, prints to stdout or writes to a file.
+But one that had only gone to stderr, or had not left the rank, may change in a recovery. The answer is then that of a run which drew the second value, and stderr shows both.
+Likewise a replayed OpenMP task may be shown another task's timing. Print seeds to stdout, and time loops rather than tasks.
+
+**Only the job changes the bytes and names that it is changing.** A restarted rank cannot tell if an outsider has made or undone the very change that was under way, has overwritten its unsynced bytes, or has redirected a symbolic link in that instant.
+Your edit to a rank's file on an own disk goes with that disk, if the machine fails before the rank has used the file again or taken a checkpoint.
+A resume sets an edit aside with the job's bytes, if the job has since written over it, or was writing that file just then. Stop the job before you edit its files.
+
+**No outsider takes a lock of the job's while its holder is down.** The job notices if a file that it uses under the lock has changed meanwhile.
+It cannot tell if the outsider has only read, has deleted or emptied a file, has left an old time on a file while the job was removing names, or has changed one that the job changed too.
+Nor does it see an outsider that opens a semaphore just as a rank unlinks it, or that changes a mapped file and changes it back. Keep other programs away from the job's locks until it has ended.
+
+**The job directory does not go back in time without the job's files.** A resume notices a snapshot from before the job's latest resume, archive or end.
+One from after all of those looks like the directory of a job which died earlier, and the later changes stay in place. Keep the job directory on the volume of the output, so that both go back together.
+
+**Storage does not undo what it has done, where Regrow cannot make it sync.** A FUSE file server, such as GlusterFS, must keep through its own power cut what a child or a script has stored through a mapping, and the names that those have changed.
+A machine's own disk must not bring back a temporary file that the job deleted just before that machine lost its power.
+Keep what a later leg must not find off the machines' own disks.

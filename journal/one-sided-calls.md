@@ -80,3 +80,22 @@ NWChem's time misses the aim of twice MPICH's over TCP. These runs alternated on
 So the cost is the wait for loggers. Half of those waits follow an `MPI_Iprobe` with which ARMCI helps its operations along, and the others follow a served batch. Carrying these receipts would remove both, and was not tried.
 
 Run as root, NWChem is taken to change its basis sets in `/usr/share`, and draws the warning that a failure would halt the job. As an ordinary user it does not.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/mpi-support.md) has the short form.
+
+- **A target serves locks and passive operations only while it waits, tests or probes for a message,** as in a collective, or calls `Win_sync` or a flush. Regrow has no progress thread.
+  An origin that waits for a rank that computes waits until that rank's next such call. A loop that watches its own window must call `Win_sync`.
+- **Each batch that a target serves is a receipt,** so its answers wait for the loggers. `MPI_MODE_NOCHECK` saves the round trip for the lock.
+  A window that nobody uses makes no receipts.
+- **In an active epoch,** operations are applied as it closes, in order of their origins' ranks. So accumulated reals have the same bits in every run.
+  The exception is an accumulation that fetches after `Win_start`. It is served when it arrives, with its origin's earlier ones on the same memory.
+  In a passive epoch, timing decides the order, and replay repeats it.
+- **Every accumulation is atomic** as a whole, and those of one origin keep their order. The memory model is `MPI_WIN_UNIFIED`.
+- **`Win_fence` and `Win_free` are barriers,** whatever is asserted. `Win_start` and `Win_post` never wait. `Win_lock` returns with the lock.
+  So does `Win_lock_all` in a window of up to 16 ranks, which it locks in order of rank. In a larger one, the first operation on each other rank waits for that rank's lock.
+- **An operation outside its window** fails with `MPI_ERR_RMA_RANGE`, and changes nothing. Only the target knows what is attached to a dynamic window, so there
+  the error comes from the origin's call that completes the operation. For one that fetches nothing in an active epoch, it comes from the target's.
+- **Operations and fetched data fill the sender log** like any message. A rank that has a window does not slow down its other members when
+  they send far ahead, as an operation may lie behind their messages.

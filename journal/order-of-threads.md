@@ -70,3 +70,24 @@ The second is beyond the bound after 20 steps, and then pays only for the wrappe
 - Runtimes that are linked statically or loaded later, Intel Fortran's units, and anything under Python or Julia.
 - A plain second thread's clocks.
 - The main thread's readings in a region in which other threads write a file. It halts if they are printed, probably because turns do not count readings there.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/limits.md) has the short form.
+
+Replay also follows the order in which threads:
+
+- print to a file that the main thread has opened outside regions, by `fprintf`, `fwrite` and the like, or by gfortran's `write`;
+- enter OpenMP's `critical` sections, and add up reals by `reduction` or `atomic`;
+- take the blocks of a dynamic or guided loop, `sections` and `single`.
+
+That needs a compiled program that is linked dynamically with those libraries, without `-fno-plt`. Each file or section, and all loops together, get 200,000 uses after a checkpoint and 50,000 more in each second. Beyond that their order is not recorded until the next checkpoint.
+An `atomic` or `reduction` that is used more often than that draws a warning, and is then left alone for good. Ranks get `KMP_DETERMINISTIC_REDUCTION=true`, for LLVM's and Intel's runtimes, and `KMP_TOPOLOGY_METHOD=flat` unless a variable binds their threads. With bound threads, a rank that has no checkpoint yet halts on a spare with fewer cores.
+If other threads come in replay, as they may for tasks, replay waits for 5 to 30 s or more, and goes on in any order.
+
+The other threads of a parallel region are shown their predecessors' elapsed times too, until any of these bounds is passed. Those that time other work than before leave a doubt.
+That is not done in a program or library that also has tasks, locks, mutexes or atomic counters, by which threads may get other work.
+
+Under `MPI_THREAD_MULTIPLE`, once a second thread has called MPI, replay follows the order of all threads' communication, of their calls on files, and of their recorded readings.
+A message then often waits for the loggers, and a thread that does nothing but poll rests for 50 µs between polls. Each thread must make the same calls in replay. If the next one has not come after 30 s or more, the job halts.
+`regrow replay` may say wrongly that such a rank has diverged, if one thread was sending as another ended it.

@@ -38,3 +38,12 @@ After two seconds a warning names what is left, and then:
   so end a monitor before the rank exits. The code stays 0 if nothing is left but idle servers, `sleep` and `tail -f`.
 - Whatever else is not waited for is left running, and is no longer part of the job. What it prints is lost, and a batch system will end it with the allocation.
 - If the rank has aborted, or has exited without `MPI_Finalize`, they are all killed.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/scripts.md) has the short form.
+
+As under MPICH, a job waits for the processes that its ranks and scripts have started, such as a `gzip` in the background. After two seconds a warning names them. If the rank has aborted, or has exited without `MPI_Finalize`, they are killed.
+
+The wait ends once all of them have been idle for `--wait-for-machines` and at least 10 s, or after six hours if `--wait-for-machines` is no longer. They are then left running, and what they print is lost.
+The job exits with 1 in place of 0, and says that files may not be whole, **so end a monitor before its rank exits.** The code stays 0 if only `sleep`, `tail -f` and idle servers such as `ssh-agent` are left. A server is not idle while it writes to a file, however slowly.

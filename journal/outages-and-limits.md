@@ -52,3 +52,19 @@ child or a writable mapping. A restore, the writing of an archive and the note t
 
 `ulimit -n`, `ulimit -f` and the umask bind the program, and not Regrow's work inside it. For that the two limits are lifted for a moment, in which another
 thread may pass them. A hard limit that a process lowers binds that process, but a program that it starts inherits only the soft one.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+| The call that fails | What happens |
+|---|---|
+| A rank's read, write, sync, `stat`, listing, or `open` without `O_CREAT` and `O_TRUNC` | It is tried again. After five minutes the rank is restarted on another machine, if it has synced its writes and no other machine has had that trouble within a day. Otherwise the job halts. |
+| A rank's sync that may have dropped earlier writes | The rank makes them again. The job halts at once if it no longer has the bytes: after an append, for a nameless file, or while it has a child or a writable mapping. |
+| A rank's change to a name, a length or an attribute | The rank looks whether it was made, and makes it again if not. |
+| Any other call of a rank's | The program gets the error. |
+| A script's or a child's call | It waits, with no warning, and then the job halts. It halts at once for a change that cannot be repeated: a change to a name, an append, or one that may have dropped earlier writes. |
+| A call of `df`, or of an unwatched program | That program gets the error, so check its exit code. |
+
+`ulimit -n`, `ulimit -f` and the umask bind the program, but not Regrow's work inside it. A rank that starts afresh elsewhere keeps its umask and soft limits, within that machine's hard ones. A restored rank keeps what `taskset` gave it, and `mlockall` unless the machine's `ulimit -l` is lower.
+A program may raise its limit on the stack by up to 64 GiB, if the hard limit allows all of that. Otherwise the stack ends at 128 MiB, or at the limit that it began with.

@@ -73,3 +73,18 @@ other machines share that directory. Otherwise the rank waits for a console.
 
 The receipts hold a digest of stdout, which is a sum over its lines, and the bytes of stderr. A successor's stderr begins with those, and leaves out the lines that it repeats.
 Each exit tells consensus where the rank's two streams end, so every console can check that it has printed them whole.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+A console exits with 0 only if it has printed all that every rank wrote. Otherwise its last line says what is missing, and it exits with 1 in place of 0.
+After `MPI_Abort`, it can be sure of that only for the rank that aborted and those that had exited.
+An abort waits for a failed rank to replay, so that its last lines are not lost. The first abort's code stands meanwhile, and other ranks get no new lease on files.
+
+A replay must print the same lines to stdout, in any order, so threads may race to print whole lines. A failure in the middle of such a race halts the job.
+A replay may write anything to stderr, where every line of each incarnation appears, except those that repeat a predecessor's.
+But if a rank writes over 64 MiB there between two checkpoints, a replay that differs halts the job or leaves a doubt.
+
+The console keeps all output in the job directory, and `regrow attach` prints that from the start. It has two copies there, and a part that is damaged in both is skipped and reported.
+Where machines have copies of the job directory, only one console gets output at a time, and it lacks whatever went into another copy.

@@ -75,3 +75,34 @@ The times that the kernel gives a directory as names come and go are no marks. A
 
 The lists only grow. A command of a restarted rank that touches an own disk reads its group's lists once, so a job that makes
 millions of files there slows its commands down.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+An *own disk* is one that only one computer has, such as `/tmp` or `/dev/shm`. Not all its files follow a rank to another computer, so a warning names the first that the job leaves there.
+Temporary files that are deleted again, Python's caches and the marks of OpenMP's runtimes do no harm, nor does a file that the job only reads. Directories are made again, and a `mkdir` succeeds once for the ranks of each first computer, wherever they are.
+
+In a job of several hosts, **a file follows its rank** if no other rank has ever changed it, as with a log for each rank. Checkpoints hold up to 32 MiB in 1,024 such files for each rank, smallest first.
+What the rank's wrapper or commands write follows from the next checkpoint on, unless one of them is still running then. A file is never put in the place of one that the new computer had before the job.
+If you change such a file, that follows from the next checkpoint on too. Until then your change goes with that disk, and if the rank has met it the file is lost.
+A rank is shown the inode number that it has seen at a path before, on whichever computer. Its wrapper and its commands see the real one.
+Several files in one directory may come back in another order, so to list that halts the job, except in `ls`, `sh` and `bash`. A script counts only if it is started as in `bash wrapper`.
+
+Ranks that come to share a computer may want one name for their new files. The second file is then kept as `NAME.regrow-NUMBER`, and its ranks reach it by the plain name. If it is still there at the end, that leaves a doubt.
+
+After a move, all other files that the ranks of the old computer left there are *lost*. The moved ranks may also meet a new neighbour's file: in a listing, in a race to create it, or if it was there before the job.
+
+| The job | If the file is lost | If it is the new neighbours' |
+|---|---|---|
+| reads, examines, lists or renames it | halts | halts |
+| writes or replaces it | goes on | halts |
+| appends to it or deletes it | goes on | goes on, with a doubt |
+| had it open for writing only, as a log | goes on in a new file | as for writing or appending |
+| ends, and has neither replaced nor deleted it | exits with 1, and names it | |
+
+- Fortran opens a file for reading and writing by default. If it has been written, it halts the job when it is next used. If not, an identical copy on the new computer will do. gfortran also examines a name before it replaces it.
+- A directory that is made again has its first mode, and new times. If the job had set its mode, owner, times or extended attributes, or a link's, to examine or list it leaves a doubt, until the same has been set again. Files below it are affected only if one of its modes denied its owner a right.
+- A job that is resumed on the same computers finds its files, also after a reboot. One that has been cleared away meanwhile is lost, unless the job runs without hosts.
+- If a job without hosts is resumed on another computer, each file that it has written and that you have not taken along is lost.
+- Where each machine has a copy of the job directory, any move that leaves a file behind halts the job.

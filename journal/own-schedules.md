@@ -164,3 +164,22 @@ Two groups of five machines that never exchange a message, with logs of 256 MiB,
 | loses 5% of its packets | 1.48 | 0.06 |
 
 B took three checkpoints in 35 s beside a quiet A, and three beside a busy one.
+
+## Where it is in the code
+
+As of 0.3.0. [The manual](../docs/architecture.md) has the short form.
+
+1. A rank needs a checkpoint when its interval has passed (`job/src/tuning.rs`), when a sender's log is filling (`node/src/log`), or when receipts have piled up.
+   It calls the ranks that it has talked to since its last. Those that join pass the call on before they capture, so coupled ranks pause together, and strangers never hear of it (`machine/hosted_rank/calling.rs`).
+   One that is still storing its last checkpoint delays the next call in the same way.
+2. In its next MPI call, or use of a file or clock, the rank syncs what it has written, parks its threads, and copies itself into *staging* memory (`snapshot::capture`, `node/src/staging`).
+   It also judges whether that can be restored. Archives, moves, `regrow kill` and a resume all go by this *verdict*, which is stored with the checkpoint (`machine/verdict.rs`).
+3. The daemon tells the rank's senders what the capture contains, and hears the same from its receivers (`machine/hosted_rank/leaning.rs`). It adds what little of the log they still need (`node/src/checkpoint.rs`).
+   The checkpoint is held like a send, since it depends on receipts too.
+4. `CheckpointReplicator` deposits shares or whole copies in vaults, and tries another vault if one is slow.
+   One thread compresses, codes, encrypts and sends each stripe while it is in its cache (`vault/src/pass.rs`). A vault receives a block into the page where it stays (`vault/src/pool.rs`),
+   or writes it to its store if memory is short. It is not sent blocks that its earlier copy has, and so a longer tail goes without the image (`vault/src/unchanged.rs`).
+5. Machines tell their senders how many hops of what they lean on are stored. A batch is certified once that is k-1 hops and its whole rack (`protocol/src/durability`), and each certificate on k replicas makes a `DurableCheckpoint`.
+   Only that type lets `Incoming::cover` tell senders what they may free (`check_and_trim` in `machine/outgoing.rs`), and `ReceiptReplicator::trim` drop receipts.
+
+Consensus has no part in this. For a receiver that is slow or lost, the sender stores its whole tail, and leans on it no more. If that tail is large, it first waits longer, and has the receiver capture (`machine/hosted_rank/patience.rs`).

@@ -60,3 +60,15 @@ Tests and audits need calls that replay cannot touch, for example to note what e
 Can that harm a user? Compilers and assemblers pad with `nopl` only with a displacement of zero, so the seven bytes come only from an author who wants them.
 They give a program no power that it lacks, since it may switch dispatch off itself. One harm was real: looking at those bytes would crash on code that
 ends with its mapping, or is mapped only to be run. So the kernel is first asked whether they can be read.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/limits.md) has the short form.
+
+A program's own `syscall` instructions are recorded too. The kernel traps each with `SIGSYS`, which costs about 3 µs, so that signal can be handled but not blocked.
+A process that makes a 32-bit call, or its own `clone`, `fork` or `sigaltstack`, counts as unwatched. A call that is newer than Linux 6.14 fails with `ENOSYS` and a warning. `MADV_GUARD_INSTALL` fails with `EINVAL`, as before Linux 6.13.
+
+A rank that has been restarted or resumed skips LeakSanitizer's search for leaks, which knows its threads by their first ids. The search itself makes a rank unwatched. Valgrind cannot run a rank.
+
+A system call needs about 5 KiB of the caller's stack, and a checkpoint needs room for a signal on each thread's. Outside the thread that called `MPI_Init`, a call needs 9 KiB if the stack has 64 KiB or more, or a library of coroutines has made it without `makecontext`.
+Handlers run on a stack of Regrow's in place of an alternate stack of under 64 KiB. One that interrupts the main thread in a system call may run on another, of 8 MiB.

@@ -177,3 +177,10 @@ So 5.7 s of steps were replayed in about 4.35, which is 0.76. A step took 160 us
 [A patch](patches/replay-feed.patch) changes both: a source is let go when 256 of its messages are left, and lanes go ahead of a backlog. The second alone gave gaps of 7.64 to 7.90 s, which is no gain.
 With both, two runs with a loss at 6 s had gaps of 7.48 and 7.48 s, against 8.06 in the one run beside them that had a quiet host. That is a replay of about 0.70 in place of 0.80.
 **It is promising, and was left out only because it has had neither enough runs nor the simulator and the fault tests.**
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+- A replay that diverges is caught by 64-bit digests. A restarted rank does nothing new until it has repeated every message that another rank has from it, every line of stdout and every change to a file, and the restarted ranks that it talks to have done the same.
+  Something wrong can still precede the halt if a replay fills a log that holds little more than its predecessor's did, or that stays full for `--wait-for-machines`, or waits for a rank that still follows forecasts after an earlier recovery. So it can if it only skips output whose moment timing may decide, as with a wrapper, a child, a handler or a second thread. So the report says that files may be wrong, and a resume takes them back.

@@ -174,3 +174,22 @@ The aim was twice MPICH's time, which is 30 µs for an `open`, an `fstat`, a rea
 
 A forecast that a file is as it was last time would need no receipt. But a successor must then give the old answers for exactly as long as its predecessor's messages depend on them, and the file's own beyond that.
 One call too many is a stale input with exit code 0, so it was not built.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+What a rank reads is kept until a later checkpoint:
+
+| The rank reads | What is kept |
+|---|---|
+| a file of 1 MiB or more, in order, forwards or backwards, or in pieces of 64 KiB or more | its bytes, in `JOB/reads`, once for all ranks that read it alike. That needs a shared job directory with 1 GiB free, and 256 MiB more for each rank. In a quota, allow up to 1 GiB for each rank and each of two checkpoints |
+| a write-protected file of that size, if there is no more room | only a digest. Replay reads the file again, and halts the job if it has changed |
+| a block that it has lately read of a file which it writes, as classic netCDF does with its header, and with all its data after `nc_redef` | only a digest. The rank holds up to 12 MiB of such blocks |
+| anything else, or more than that | its bytes, in the memory of five machines. A 32nd of the log's budget, or at least 32 MiB if memory allows, brings a checkpoint on |
+
+A rank that has written to a shared file system syncs before it next sends, receives or waits, and an append is synced at once. **So a log that is flushed in every step costs a sync in every step.** Until it syncs, a rank holds a copy of its writes, of 64 MiB at most.
+
+A *run* of writes lasts until the rank communicates, closes the file or makes any other change. Each run, each append and each other change waits for the loggers once, and so does the next send.
+On a file server, so does each write that does not continue at the end of its file.
+Each also writes two claims in the job directory, which are two more syncs on a file server. Changing what another rank changed first takes two more, and taking a lock or mapping a file takes one. Those are of one file that all ranks read. Ranks that keep to their own files advance it about once in 30 changes of rank 0's. In a job of over 16 ranks, most first look whether another's write has served them too.

@@ -79,3 +79,20 @@ and `regrow events` names the rank and the store. A rank passes that store over 
 | wrong bytes in a sender log on disk | 9 minutes for each GiB | 2 MiB/s for each rank that has any | its rank is restarted on another machine, which makes the log again |
 | wrong bytes in a checkpoint that has been fetched | when they are read | a checksum at each read | the rank is restored on another machine, or the archive is given up and made again |
 | a damaged archive | a pass, of 64 s for each GiB. One begins four times in each `--archive-every`, and at least hourly | 16 MiB/s for the whole job | it no longer counts, and the newest is replaced at once |
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/guarantees.md) has the short form.
+
+| The fault | Is found within | And then |
+|---|---|---|
+| A copy or a whole store is deleted or cut short. | 2 s | It is made again. |
+| A copy has wrong bytes, or gives errors. | two passes over the store, each at 16 MiB/s and of at least 5 s | It is made again. |
+| A store hangs. | 25 s | None of the copies in it counts, and all are made again. |
+| A store that checkpoints need fails a write, hangs in one, or has less free than one checkpoint, or than 5% up to 1 GiB. | 1 s, or 30 s for a hang | The console and `status` name it, and `can_lose` and drains do not count it. Its copies go elsewhere until it works and four times that much is free, and its ranks stay. |
+| A copy of what a rank has read has wrong bytes. | one pass, at 16 MiB/s for the job, and of at least 5 s | That rank takes a checkpoint. Until then a replay reads the file itself, if that is unchanged. |
+| A spilled sender log has wrong bytes. | one pass, at 2 MiB/s | Its rank is restarted on another machine, which makes the log again. |
+| A checkpoint that was fetched has wrong bytes. | the reading of it | The rank is restored on another machine, or the archive is made again. |
+| An archive is damaged. | one pass, at 16 MiB/s. One begins four times in each `--archive-every`, and at least hourly | It no longer counts. The newest is replaced at once, if the job has `--archive-every`. |
+
+A sender log, and any file system that has no direct I/O, is checked through the page cache. If every copy of a checkpoint is lost, `can_lose` is 0 until that rank next calls MPI and takes another.

@@ -32,3 +32,5 @@ A file counts as changed if it is newer than the latest stamp that the job direc
 ## What is left
 
 A snapshot from after the last archive of a leg that then lost its power looks like a job that died earlier. An archive or an end whose stamp cannot be written goes without.
+
+A start needs over half of the listed machines, with daemons that have not run in the job before, and all of them if they have copies of the job directory. Under `regrow run` or `regrow resume`, only the daemons that it has started count. Otherwise a daemon must be able to leave a stamp, and must find none that the job directory does not know.

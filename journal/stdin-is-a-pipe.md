@@ -31,3 +31,13 @@ A program can no longer seek on a stdin that came from a file. It cannot under M
   If a pipe is silent for the first 0.2 s the job starts, and rank 0 gets nothing until that pipe has been closed. That needs `regrow run` or `mpiexec` to stay.
   After `regrow init`, a stop or the launcher's death, a read halts the job, and so does a poll that nothing else can end. Any other poll brings a warning, which with protection off comes regardless.
   A rank that takes bytes from its stdin with `splice` or `tee` halts the job if that has to be replayed.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/limits.md) has the short form.
+
+Rank 0 reads a pipe, as under MPICH, so it cannot seek there. Regrow stores up to 256 MiB of stdin with the job. A file is the safest stdin:
+
+- If a pipe is silent for the first 0.2 s, the job starts, and rank 0 gets nothing until that pipe is closed.
+- A terminal is read only in the foreground, and gives all that was typed when Ctrl-D ends it.
+- Both need the launcher to stay. After `regrow init` or the launcher's death, waiting for such a stdin halts the job. A resume then takes it from its own stdin, unless that is empty.

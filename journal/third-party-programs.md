@@ -27,3 +27,5 @@ finished in one other. `NPmpich2 -z` did not finish under MPICH either.
 Root can read and trace what a user cannot, which would hide a checkpoint that needs privilege. So as root the tests
 become `nobody`, with a copy of the build in a temporary directory. A job this short may end before its memory map can
 be read, so the proof that it used our library is that every rank has deliveries in `regrow status`.
+
+NetPIPE's `-z` hangs under MPICH too, so it is not run. Nor are the programs in `PBLAS/TIMING`, which check nothing.

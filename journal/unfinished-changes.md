@@ -59,3 +59,33 @@ That Slurm has finished with a node was considered as a proof, and not used: it 
 ## Tests
 
 `leases::`, `operator/rebooted-node-leaves-a-doubt` with a real Slurm, and the coastal example through 20 losses of the machine that writes: `coast::` on a local disk, and `tests/emulated/cases/coast-20-losses.sh` on NFS, with a power cut and a reboot each time.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/files.md) has the short form.
+
+A machine that froze or was cut off in the middle of a change may still make it, at any later time and on any file system. A machine that was not changing a file leaves nothing to watch.
+For one that was, the job keeps a record in `JOB/in-flight`, until it has one of these proofs that the call is over:
+
+| Proof | When it comes |
+|---|---|
+| The process is dead, or stopped between calls | if the restarted rank is on the same computer |
+| A daemon on that computer has found the process dead | when the machine returns, or its daemon exits, as at a time limit |
+| The computer has been rebooted | when a daemon starts there, or when Slurm shows it, even outside the allocation |
+| The failure was a rehearsal | with `regrow kill` |
+| You have switched the machine off | when you delete its records in `JOB/in-flight` |
+
+A machine may be reconnected, finish its call and only then reboot. That shows in the file, except for a change of attributes, a command's call, or one that only a resume has found. For those, a reboot that comes after the job has gone on leaves a doubt, unless you have deleted the record.
+
+A late write matters only if the job has changed those bytes again, and has not deleted the file. A late append always matters, and a late change of name does if that name is no longer as it would leave it.
+The job undoes a late write that nobody has read, on NFS, ext4 and tmpfs. For any other harm it halts or gets a doubt.
+It can miss a write that lands over *another* rank's bytes: if that comes between two adjoining writes of that rank, if the machine is then rebooted, or if a part is written again long before the end or before a resume.
+
+If harm could still come when the job ends, it *fences* the file: an identical copy takes its place, which the call cannot reach. That needs time and room for the copy, which on Lustre gets its directory's striping.
+A program outside the job that has the file open must open it again. These cannot be fenced, and leave a doubt:
+
+- a call that changes a name or an attribute, a call of a child or a script, or one that only a resume has found;
+- a write to bytes that another rank has changed since, if its own rank has too, any rank may have read them, or a block is as the call would leave it, or a truncation of a file that other ranks write;
+- an append to a file that the job has since cut short, or to which others have appended the same bytes;
+- a file with a second name or another owner, or to which the launcher prints;
+- any file, if each machine has only a copy of the job directory.

@@ -45,3 +45,19 @@ counted as busy, and kept an ended job waiting. It now reads 4.5 KiB.
 A restarted rank's script has no process until the program ends. For unwatched watchers the daemon used to keep it as a zombie, which answered `kill -0`
 and nothing else, and watched listings had to hide that zombie. The mark covers those watchers, so both went. A listing of `/proc`, and a moved rank's question
 about a script of another computer, leave a doubt. A halt was the other choice, but most listings are for a log and decide nothing.
+
+## The rules in full
+
+As of 0.3.0. [The manual](../docs/scripts.md) has the short form.
+
+These are *unwatched*:
+
+- a traced program from when it takes a lock, maps a file for writing, makes a write-protected file, lists processes, uses an unusual `ioctl`, or changes its user or namespaces;
+- such a program if the machine forbids `ptrace`, if `--trust` names it, or if `regrow run` or a wrapper's `exec` starts it;
+- a program that is set-user-ID or set-group-ID, has capabilities, or is not for x86-64;
+- one under `env -u LD_PRELOAD`, which is the way to keep Regrow out of a program. If the variable is only emptied or replaced, Regrow puts its library back;
+- one in a container that lacks the library or `/proc`. If that lacks the job directory too, there is a doubt at once;
+- one that starts threads or processes without the C library, uses asynchronous I/O, or makes a mapping writable that it inherited from the rank.
+
+A launcher in Go, such as Apptainer, runs from its own path, and not from a kept copy.
+`ldd` and `ldconfig -p` are exempt. Any other counts as a change to every file, so a resume from an earlier archive refuses, and a rank that fails in the middle of a change meanwhile halts the job. It also marks its computer, with a warning.

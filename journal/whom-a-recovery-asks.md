@@ -63,3 +63,28 @@ The first row is the barrier's doing, and the second the gather's. The repair st
 It catches `gather-skips-peers` by seeds, and `carry-before-naming` and `gather-for-own-only` by stories. The model of carrying has a peer that is no logger, on six machines with k = 2.
 
 One seed raised a false alarm, since the new wait moved its timing. The checker of withholding took bytes that a successor had itself shipped on a lane for its predecessor's.
+
+## Where it is in the code
+
+As of 0.3.0. [The manual](../docs/architecture.md) has the short form.
+
+1. Gossip or a broken connection raises a suspicion. A verdict takes both the word of one of the machine's two watchers and the voters' own failure to reach it (`control/src/inquest.rs`).
+   Meanwhile the spare that would get its ranks fetches their checkpoints (`machine/recovery/early.rs`). The voters declare it lost only if the job can be recovered without every machine that is silent. Otherwise they wait for `--wait-for-machines`, and halt.
+2. The new roster places each lost rank on a spare or a survivor, with the next incarnation and a new replica set.
+3. `Recovery` (`machine/recovery.rs`) seals the old sets, and needs answers from all but k-1 members of each. It fetches the latest durable checkpoint, and the receipts that follow it.
+   Meanwhile a *gather* asks the lost ranks' loggers and lane peers for later receipts that were only carried (`machine/gathers.rs`).
+4. What it found may be on fewer than k machines. So it is all saved and stored again, and nothing is released until the receipts are saved. Then the roster forgets the old sets.
+5. The checkpoint is decoded and expanded on several cores (`vault/src/expansion.rs`), and `regrow __restore` becomes the captured process (`snapshot/src/restore`). The restarted rank tells each sender how many bytes it has, and the sender sends the rest from its log.
+   It follows its receipts, and then its forecasts, until it is proved that no predecessor got further (`protocol/src/rank/engine/replay.rs`).
+6. The rank's own sends are logged again, and not transmitted. Each receiver gives a digest of what it has, and the job halts if replay produces other bytes.
+   Until all have been matched, also by the ranks that recover with it (`machine/partners.rs`), whatever is new is withheld (`machine/hosted_rank/withholding.rs`).
+7. A sender that was lost too may have left out what the rank needs. The rank then *jumps*: it is restarted from its later checkpoint, which is stored though it was never certified (`machine/hosted_rank/repairing.rs`).
+   So the losses count against the next until every restarted rank has a durable checkpoint past that one.
+
+Survivors do nothing but answer. A rank that crashes alone takes the same path on the same machine, whose daemon keeps what the checkpoint lacks of its log (`node/src/log/kept.rs`). One that keeps dying ends the job (`control/src/rules/crashes.rs`).
+A daemon that starts again, or that wakes to find itself replaced, has a new identity and an empty vault, and joins as a spare.
+
+Gossip misses three kinds of failure. A *gray* machine learns from the probes of those that use it that it lags behind the rest (`node/src/health.rs`), and is relieved of its duties (`control/src/rules/gray.rs`).
+Live machines between which no connection works report that, and one of them is replaced (`control/src/rules/links.rs`). A daemon whose event loop is stuck exits (`node/src/watchdog.rs`).
+
+A drain is a recovery that is prepared for: each rank is held at a checkpoint, and restarted elsewhere (`control/src/rules/draining.rs`). Ranks leave crowded and slow machines in the same way (`control/src/rules/balancing.rs`).
