@@ -100,3 +100,35 @@ A change to the copy halts the job if another rank may read that file.
 An archive is also given up if a rank is restarted meanwhile, if it cannot be written, if it is not complete after four hours, or if ranks
 do not finish their earlier checkpoints in time. That time is a 32nd of the interval and at least 5 s, and doubles with each failure in a row, up to 16 times
 as long. A line in the job's log says why. The next attempt comes after a quarter of the interval. The archives that there are stay as they are.
+
+## Stopping and resuming, as built
+
+An archive is given up before it takes the last 256 MiB or so of its disk. It cannot see a quota coming. It is also given up if an open file is deleted or replaced between a rank's capture and the cut. In the next attempt that rank is captured last.
+
+`regrow stop` goes on if a machine is lost meanwhile, or if the command is killed after it has asked.
+It waits for a rank in a long computation for `--wait-for-machines`, and at least 10 s, and the other ranks go on meanwhile. If another has begun one by then, it gets as long again, and the others wait for it.
+
+Without options or an allocation, `regrow resume` uses the machines on which the last leg began, with one that has joined in the place of each that was drained.
+After `--no-start`, a daemon that is started before the program's files have been put back waits for that, for as long as `--wait-for-machines`. A resume refuses if:
+
+- any machine of the job still answers, another resume is at work, or the job has finished. One that was lost on another computer is waited for, for 10 to 30 s;
+- the job was stopped with a lock on a file, and another process has kept one there for five minutes, as a reader of HDF5 or netCDF-4 does;
+- both the job's copy of a program or library and its original are lost;
+
+A script asks with `regrow resume JOB --check`, which changes nothing. With the resume's options it makes the resume's checks, but for those of ports and the store:
+
+| Exit code | Meaning |
+|---|---|
+| 0 | It can be resumed |
+| 1 | No job has run there, or it never had an archive |
+| 2 | It cannot be resumed now: it is running, its description or its archives are damaged, gone or unreadable, a file cannot be put back, a file or directory that a rank had open is gone, locked or [not the same](../docs/files.md#inputs), or something has changed |
+| 3 | It has finished, perhaps with [doubts](../docs/halts.md#doubts). Only `--archive N` takes it back to before one. A job that ended with 0 by `MPI_Abort`, or without `MPI_Finalize`, counts as finished only if it has no archive |
+
+**The environment** stays that of the first leg. A machine that lacks the directory in `TMPDIR`, `TMP` or `TEMP` makes it. If the resume's own computer runs ranks and cannot make it,
+the job's paths to it lead to a new directory within the resume's `TMPDIR`.
+
+**Damage.** Every byte of an archive has a checksum. `resume` passes over a damaged one, says so, and uses the one before. It refuses if it cannot read one, since that may pass.
+
+**Machines that were only paused or cut off** cannot reach the resumed job, which has a new key, or change its files, unless [a write is frozen inside their kernel](../docs/guarantees.md#assumptions).
+For that, ranks look for their key in the job directory before they change a file. So do not move the key of a job that has an archive: its changes to files would wait, and after five minutes its daemons would leave.
+Likewise, a resume that was paused or cut off begins no further change once another has taken over, and exits with 2. One call of it may still land, so the job ends with a [doubt](../docs/halts.md#doubts), unless you switch that computer off and delete its file in `JOB/cut-off-resumes`.

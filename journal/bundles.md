@@ -71,3 +71,16 @@ A NaN soon returns to the rank that made it, so the walk may end in a circle, an
 - A write-protected input is known only by its digest if it was read before `MPI_Init`, or if there was no room in `JOB/reads`. The replay then needs the original.
 - Under a load of ten runnable threads for each core, one `regrow replay` or `grep` in the tests was once ended by a signal. It did not come again in ten replays, and the cause is unknown.
 - Sources are asked one after another. A rank that hears from thousands may lose the earlier checkpoint meanwhile. No job of more than a few machines was tried.
+
+## The bounds, as built
+
+A bundle begins at the checkpoint before the latest, and so reaches back one to two [intervals](../docs/sizing.md#the-interval-and-the-logs-budget). It begins at the latest, and says why, in these cases:
+
+- **A sender's log is large.** What a log keeps for bundles may raise its peak by a half, but by at least 32 MiB and at most 256 MiB, and only within its budget.
+  So a rank that sends under 32 MiB in an interval keeps a whole one, and one that sends up to 512 MiB keeps at least half of one. For a whole one, give `--bundle-memory` what a rank sends in an interval.
+- The rank or one of its senders has just been restarted.
+- The interval had over 8 MiB of receipts.
+
+- Bundles are written for the first three ranks that fail, for the one that ends the job, and for up to two in which a NaN began. That may take a minute at most, and half of the disk's free space.
+  Each has the rank's memory and a copy of the program and its libraries. The job's exit code never depends on it.
+- A job that is interrupted, or halts with no rank having failed, leaves none, nor does `mpiexec` on one machine, nor a rank behind a script that fails before `MPI_Init`. `--bundles off` turns them off. After a resume, a rank's new bundle replaces its old one.

@@ -56,3 +56,15 @@ After that no promise was broken in seeds 0 to 100,000, in 15,000 with `--real-c
 - **Rehearsals go through consensus,** and not straight to the victims' daemons. Whether the job could survive is then judged at one point in
   its history, with earlier victims counted, and a rack is reached without a connection to each machine. Orders are numbered, and name
   incarnations, so a repeated one is void. The roster only names the victims: the failure is still detected in the usual way.
+
+## Edges, as built
+
+While a machine is drained:
+
+If a rank there has been computing for longer than its checkpoint could wait, the others on its machine go on until it is back. So they do while one replays.
+An archive that is being written is finished first, unless it waits for such a rank. Interrupting the command does not stop the drain: run it again to wait.
+
+If a drain is called off:
+
+The checkpoint is taken even so, as the next regular one would have been. A drain cannot know that another process has deleted a
+file that a rank has open. Such a rank halts the job when it next uses the file, as after a failure.

@@ -50,3 +50,15 @@ Two groups of five machines never exchange a message, and things happen to the f
 Their ranks read no clock. Ranks that do go without lanes once a silent machine has kept 32 MiB of receipts from being freed, since a sweep needs every machine.
 A pair that read the clock 150 times a step got there within 3 s of a stranger's pause, with `--failure-timeout 60s`. Its longest gap was 0.12 s, but it fell from about 15,000 steps a second to 2,000.
 It had its pace back some 15 s after the stranger woke, since a rank that has refused a lane gets none for 20 s. Sweeps among peers alone would end that, and are not built.
+
+## The steps, as built
+
+A machine is *gray* if for 20 s it has answered far later than the other replicas of the machines that use it, or has kept their checkpoints waiting with a store that syncs under 16 MiB/s.
+
+| When | What happens |
+|---|---|
+| at once | It gets no new checkpoints, no receipt waits for it, and it gives up its vote, as far as other machines and racks allow. Nothing is copied |
+| after two more minutes | It leaves the replica sets, and its copies are made again elsewhere |
+| after 20 s without trouble | It serves again. That time doubles with each relapse, up to 21 minutes |
+
+The events are `machine_gray` and `machine_well`.

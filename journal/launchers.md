@@ -51,3 +51,13 @@ Both sides now look whether an ancestor traces the rank or has a counter open. `
 | `perf stat` | 13.0 s | 0.8 s |
 | `perf record` | 15.1 s | 1.9 s |
 | `gdb -batch -ex run` | 14.3 s | 1.5 s |
+
+## Flags and host files, as built
+
+A flag that it does not know, a bad value or a bad file is refused with code 2, and nothing starts. A flag that it knows and cannot follow draws a warning.
+Only those that change nothing here are passed over, such as `--oversubscribe` and an `--mca` that is not about binding.
+
+`mpiexec` also takes it after `-f`. A host that is repeated has the sum of its slots, and ranks follow the file's order, unless you give `--slots`. The file may be UTF-8, or UTF-16 with a byte-order mark.
+
+MPICH's `-launcher` and `-launcher-exec`, and `HYDRA_LAUNCHER_EXEC`, act as `--launcher`. The commands for PBS and LSF were tried with stand-ins, and that for Flux was never run.
+Containers around the daemons and around each rank were tried with Apptainer 1.4 and `--userns` on one computer, the first with a stand-in for ssh.

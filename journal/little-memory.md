@@ -34,3 +34,13 @@ Its answer was MPICH's. A rank of 1 GiB recovered likewise, under a false `/proc
 ## Left open
 
 A fetched checkpoint is kept in memory if the machine's own store does not answer, and that is not counted. Daemons that share a computer do not know of each other's restores.
+
+## With no room at all, as built
+
+If neither the memory nor the store has room, as with a store on tmpfs, a rank's checkpoints are put off, with a warning. A machine reckons here that all others have ranks as large as its own.
+The rank runs on, and keeps the checkpoint that it has.
+Archives, stops and moves are refused meanwhile. Only when the job cannot go on without a checkpoint, as when a sender's log is full, is one taken with no image.
+A warning then says that the rank cannot be protected, and the job halts if that rank fails. A whole checkpoint is taken as soon as there is room.
+A checkpoint is also put off if the store fails under it. If that one cannot wait, or an archive or a drain needs it, the rank is restarted on another machine.
+
+A rank is restored only on a machine that has the memory for it. It waits 15 s for logs and staging to shrink, and is then tried on another. The ranks that a machine takes over share its budget.

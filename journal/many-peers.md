@@ -130,3 +130,11 @@ time before (median 5.7) and 4.8 to 6.0 s after (5.2), in five alternating runs.
   while it waits for something else. The rest stays in the senders' logs.
 - A connection that has been idle for twice `--checkpoint-every` (at least 10 s, and 2 minutes at most or if that is not given) is closed, until 16 are left.
 - A rank has at most 32 lanes in and 13 out. For each of its receivers a lane takes 1.25 MiB of address space, and 256 KiB of memory. With long messages that rises to 1.5 MiB.
+
+## Descriptors and collectives, as built
+
+A daemon raises `ulimit -n` to the hard limit, and refuses to start with under 1,024. Allow one descriptor for each machine, twelve for each rank that it has or may take over, and 200 more. `regrow doctor` checks that.
+Lanes take up to 38 more for each rank, but only of what is left over.
+
+Collectives with short blocks use a number of peers that grows with the logarithm of the job. Short is up to 1 KiB in a gather or a scatter, and in an all-to-all as many bytes as there are ranks, from 256 to 1,024.
+An all-to-all of longer blocks, on an intercommunicator or written by hand **connects every machine to every other**, and the network must bear that.

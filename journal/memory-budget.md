@@ -101,3 +101,19 @@ The later commit has the budget, the rules that closed the wrong answers, and on
 |---|---|
 | f203bcb8 | 1.24, 1.26, 1.19 |
 | ed9d5e1a | 1.20, 1.25, 1.21 |
+
+## The division, as built
+
+The model, its unexpected messages, lanes, loggers and the daemon take what they need. The daemon divides the rest, and revises that at least once a second:
+
+| Part | Gets |
+|---|---|
+| Peaks | what each rank has lately held beyond what it holds now |
+| Reserve | up to 16 MiB for each rank |
+| Staging | a copy of each rank, in at most half of what is left |
+| Checkpoints, if the store is on tmpfs | two generations. A share for which there is no memory is refused |
+| Transfers of checkpoints | an eighth of the rest. A daemon keeps those pages, so `top` shows them, but the kernel takes them back when it needs them |
+| Logs | three eighths to three quarters of the rest, or less beside a store on tmpfs |
+| Checkpoints, beside a disk | two generations out of the logs' part, if that leaves the logs half of it or one interval's messages. Otherwise what the logs do not need, and the rest goes to the store |
+
+Machines that `--machines` simulates divide their computer's memory, and any control group that they share, by their ranks.

@@ -138,3 +138,11 @@ and ranks of 1 GiB need 40 s of such a link, which makes 8 s. No network with a 
 - **With no spare core, the cost is the daemons' CPU time.** That was 2.8 s for a GiB with 20 ranks, against 1.55 with five, which points at the memory. Only fewer copies help.
 - **A slow link still costs three times the limit** on full cores. The simulated router's own work is on the ranks' cores there, at its own moments, as a real card's interrupts would be.
 - Beats were chosen by a simulation of 4,096 ranks, in which unaligned work cost a deposit's whole length. They have run on five.
+
+## The rules, as built
+
+Checkpoints are sent and stored on the cores, or else the hardware threads, that no rank needs. The ranks then lose little more than their pause. That takes one spare CPU for each 8 GiB of a machine's ranks at an interval of 32 s, more at a shorter one, and one for the daemon itself.
+With fewer, checkpoints use the ranks' cores. Bind ranks that have several threads, as with `--cpus-per-rank`, or each is taken to need one core.
+
+Where a link is the limit, checkpoints slow down to keep its queue short for the program's messages, to no less than about half of the link. They take all of it, and any core, while a failure is repaired.
+On the ranks' cores, all machines then do that work at the same moments. That needs clocks that agree within a millisecond or two, and on fast links a `net.core.wmem_max` of 2 MiB or more.

@@ -37,3 +37,19 @@ So a bitwise `.not.` of this library's 1 would be -2, which was taken for true. 
 
 `tests/programs/newer_calls.c` hung under MPICH 5.0.2 itself, for a reason that was not looked for. So no other MPI has confirmed its checks.
 mpi4py's tests found three faults that it had missed: error codes could be removed out of order, an empty status kept its error field, and `Abi_get_fortran_info` promised datatypes that older headers lack.
+
+## What a rank loads, as built
+
+| The program asks for | It gets |
+|---|---|
+| `libmpi`, `libmpifort`, `libmpich` or `libmpichfort`, whatever its `DT_RPATH` says | Regrow's library |
+| one of those by a full path | the same. With `--protection off` it gets that file, whose own `MPI_Init` fails |
+| `libmpicxx` or `libmpichcxx` | its own, which only calls the C bindings. With protection on, the UCX and libfabric that this may be linked with are left out |
+
+These builds have been tried:
+
+| Built against | Tried with |
+|---|---|
+| MPICH 3.4 to 5.0, from conda-forge and Debian | C, C++, `mpif.h`, `use mpi`, and `use mpi_f08` where the build has it |
+| Intel MPI 2021 | C++, `mpif.h` and `use mpi`, compiled by GCC |
+| conda-forge's PETSc 3.25 with hypre, ParallelIO 2.6 with PnetCDF, and netCDF4 1.7 with mpi4py and petsc4py | a lost machine, after which output and files had the bytes of an undisturbed run |

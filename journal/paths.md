@@ -61,3 +61,8 @@ The stand-in for a `TMPDIR` that cannot be made again is still reached by a pref
 ## Tests
 
 `builds::a_library_that_the_job_replaces_is_loaded_as_it_is_each_time_and_replayed_as_it_was`, the two tests after it, and `between_legs::moves`, most of which run the command that the refusal prints.
+
+## A moved run, as built
+
+A directory that has been moved into its own old place must be moved back before a resume.
+While the job runs, its working directories follow a move, and old absolute paths lead where they would under MPICH. The next resume asks for the link.

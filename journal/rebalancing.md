@@ -87,3 +87,26 @@ should not use up two spares. Otherwise each rank goes where it leaves the fewes
 
 Memory only chooses among spares that are equal in that. The roster has what was free as each daemon started, and not what the ranks need. Scaling a spare's room by its memory was rejected:
 a spare with half the memory would have sent half of a small job's ranks to crowd the survivors.
+
+## The rules, as built
+
+Times that are marked * are for `--rebalance-after 15s`, and grow with it.
+
+A lost or drained machine's ranks go to a spare that has the slots for them, or the cores if it has no slots given. One with as much memory comes first.
+With no such spare they fill any free slots, and are then packed onto machines in proportion to their slots. When a machine returns or a spare joins, those ranks go to it together, and no other rank restarts.
+If there are too few idle machines, the most crowded are relieved first. An idle machine gets no ranks in this way:
+
+- if it has other CPU features, a full store, or too few cores or too little memory to be better;
+- while it lacks an NFS, Lustre or other shared mount that all machines with ranks have;
+- for 2 minutes* after its second failure within a day, and eight times as long after each further one, up to a day;
+- for an hour after it was lost for its links, and for a day after a rank could not run there.
+
+A rank that cannot start on its new machine, or cannot find a file there that it had open, goes back.
+
+With `--rebalance-after`, if a machine is idle, all the slow one's ranks move to it. The slow one stays in the job, and is the last choice for ranks for an hour. Ranks move for slowness once a day at most.
+
+A rank that refuses a move is asked again after 30 s*, and then twice as late each time, up to six hours. A slow machine's ranks move together or not at all.
+
+After losses, some machines keep checkpoints and receipts for more ranks than others. Once the job is calm, those with over 1.15 times their share hand some over, where the racks allow. No rank restarts for that.
+
+The events are `move_begun`, then `rank_moved` or `move_called_off`; `machines_crowded`, `machine_slow` and `machine_keeps_up`; and `copies_spread`.

@@ -147,3 +147,58 @@ When a machine fell silent is reckoned from the heartbeats that it missed.
 
 When a job loses its quorum and halts, the first few seconds are left out, in which the machines that are left have not noticed.
 After a power cut, work that is done again is counted only up to the last event that was written down.
+
+## The figures, as built
+
+In `regrow top`:
+
+| Line | Meaning |
+|---|---|
+| Recovery | during one, how far the restarted ranks have replayed, and then how many ranks are being copied to new replicas |
+| Messages | deliveries, those inside collectives included, and the bytes that cross the network. With protection off, only the bytes |
+| Late | the [costliest delay](../docs/watching.md#what-makes-ranks-late) since the last frame, if there is one, and the rank that had most of it |
+
+A wait for a peer that is itself held up counts as *messages*, and so do the first second or two after a machine falls silent. A program that polls with `MPI_Test` or `MPI_Iprobe` counts as working.
+
+In the table of delays:
+
+| Column | Meaning |
+|---|---|
+| SENDS | how many sends were held, at all ranks |
+| LASTED | the measured share of the job's time for which the delay lasted, at the rank that had most of it |
+| COST | an estimate of what it cost the job: the same, but no more than the busiest rank spent waiting |
+| AT-MOST | the sum over all ranks, under the same limit. The cost is nearer this if ranks are late by turns |
+| LATE | the ranks that had at least half as much as the worst |
+
+The estimate is too high if the late rank has time to spare, and too low if many ranks are each late now and then. Compare with `--protection off` to be sure.
+The counts are of each rank's latest incarnation. The summary names no cause where the machines do not share the job directory.
+
+`held_us` runs from the call that sends until the send may leave, and sends that are held together count once. A send
+that follows several kinds of receipt counts for the first in this table.
+
+| In `held_sends` and `held_us` | The send came after |
+|---|---|
+| `checkpoint` | a capture. For an archive it waits until all ranks have captured |
+| `synchronous` | the match or the completion of a synchronous send |
+| `poll` | a test, a probe or a cancellation |
+| `choice` | a choice that was not foreseen |
+| `delivery` | a receive that was not foreseen, or one-sided operations that the rank served |
+| `file` | the use of a file, or of anything else outside the process but a clock |
+| `clock` | a reading of a clock |
+| `output` | printing. That holds only sends that the daemon ships, and is timed from when the daemon sees them |
+| `forecast` | an outcome that was foreseen, by a forecast that was not yet saved |
+| `start` | the start of the rank |
+| `recovery` | any of these, while the job was recovering. Only the time is counted here, and it is not blamed on the program |
+
+| In `waited_us` | The rank itself waited |
+|---|---|
+| `messages` | for a message |
+| `polls` | for a message, from its second missed poll in a row until it found something, sent or blocked. It may have worked in between |
+| `choice` | for the forecast outcome of a choice, when it could have gone on with another. `in_vain_us` counts one correction's time for each wait that it gave up |
+| `receipts` | for its loggers, because it was far ahead of them |
+| `files` | for its loggers, before it changed a file |
+| `log` | for room in its sender log |
+| `checkpoints` | while it was captured |
+| `predecessor` | for its predecessor's lease to end, before its first change to a file after a restart |
+
+The report is made from `JOB/history.jsonl`, which the console writes. While there is no console, the daemons remember the latest 4,096 events, and the report says how many it lacks.

@@ -110,3 +110,39 @@ accounting, this release does not show sbatch's command line, and there the warn
 
 The launcher passed its first tests with a real sshd, which runs in a second network namespace: quoting, environment, a refused key, an absent host, the death of
 every ssh, and an interrupt with no quorum. Before those we added `BatchMode` and a limit on connecting, and turned off terminals, whatever the user's configuration says.
+
+## The rules, as built
+
+| What happens | What follows |
+|---|---|
+| The node has rebooted before then | The job goes on. With `ReturnToService=2` Slurm leaves the node in the allocation, and it [becomes a spare](../docs/slurm.md#more-nodes). With 0 or 1 Slurm takes it out |
+| The node failed in the middle of changing a file | The job [watches that file](../docs/files.md#calls-of-a-lost-machine) until `scontrol show node` has a later `BootTime` and `SlurmdStartTime`, even if the node has left the allocation. A site that hides its nodes gives no such proof |
+| A node is shut down, and the program or its script has a handler of SIGTERM | That counts as the failure of the node, and the handler never runs |
+| You send SIGTERM to a rank alone, or to a wrapper around it | Its handler runs 2 s later, unless that is [there to report crashes](../docs/halts.md#ends-that-are-not-halts). If the job would then end with 0 it halts, since the program may not be done |
+| Only `regrow run` cannot reach the daemons | It waits for as long as the job directory shows that the job is running, or is out of its reach too |
+
+Up to k-1 nodes whose daemons cannot start are left out at the start. A start or a resume warns if the chance to run out of spares is over 10%.
+A request for a borrowed node has the job's partition, account, QOS, constraint and reservation, and is withdrawn when the job ends.
+Lent nodes are drained 10 minutes before their own time limit, or after three quarters of a short one. If their own batch host fails, their allocation lasts until it is cancelled.
+
+Regrow looks for `--no-kill` in the batch script, in `SBATCH_NO_KILL`, and on the command line of `salloc` or `sbatch`. From Slurm 26.11, `--distribution=arbitrary` cancels it, and draws a warning too.
+
+The loss of the batch host ends the allocation in three cases:
+
+- The node is back before Slurm has noticed. Slurm requeues the job.
+- The node is shut down while it can still reach Slurm. The script's trap for SIGTERM requeues the job, so use a plain `scancel` to end it.
+- The node wakes after a standby launcher has taken over. Slurm kills the old script there, and takes that for the job's failure. So the standby launcher has
+  submitted a job of one task, `regrow-requeue`, which waits for such a failure and requeues the job without that node. It has to start within Slurm's `MinJobAge`.
+
+With `enable_stepmgr` the batch host also manages the steps. After its loss, nodes can probably only be borrowed, and the standby launcher does not wait for steps that it cannot list. That has not been run.
+
+Ranks have these variables. `PMI_PORT` is set too, so that a real MPICH fails if one is loaded by mistake.
+
+| Value | Regrow | As MPICH's launcher | As srun |
+|---|---|---|---|
+| Its rank | `REGROW_RANK` | `PMI_RANK` | `SLURM_PROCID` |
+| The number of ranks | `REGROW_SIZE` | `PMI_SIZE` | `SLURM_NTASKS`, `SLURM_NPROCS`, `SLURM_STEP_NUM_TASKS` |
+| Its place on its node | `REGROW_LOCAL_RANK` | `MPI_LOCALRANKID` | `SLURM_LOCALID` |
+| The ranks on its node | `REGROW_LOCAL_SIZE` | `MPI_LOCALNRANKS` | `SLURM_GTIDS`, as a list |
+| Its node | | | `SLURM_NODEID`, `SLURMD_NODENAME` |
+| The nodes with ranks | | | `SLURM_NNODES`, `SLURM_TASKS_PER_NODE`, `SLURM_STEP_NUM_NODES`, `SLURM_STEP_NODELIST`, `SLURM_STEP_TASKS_PER_NODE` |

@@ -34,3 +34,14 @@ A file counts as changed if it is newer than the latest stamp that the job direc
 A snapshot from after the last archive of a leg that then lost its power looks like a job that died earlier. An archive or an end whose stamp cannot be written goes without.
 
 A start needs over half of the listed machines, with daemons that have not run in the job before, and all of them if they have copies of the job directory. Under `regrow run` or `regrow resume`, only the daemons that it has started count. Otherwise a daemon must be able to leave a stamp, and must find none that the job directory does not know.
+
+## The checks, as built
+
+A resume refuses an outdated job directory if:
+
+- an open output has another length than at the archive, and the job directory has no record of that. After a stop, this counts only if the job directory has been moved or copied;
+- the job has left a *stamp* that the job directory does not know, and a file that was there at the archive has been modified since the last that it does. If all that it names are your own edits, give `--accept-wrong-files`.
+
+The job stamps its working directories at each archive, at each resume, and at its end if it has archives. A resume also stamps the directories of its open outputs.
+A stamp is an extended attribute, `user.regrow.ID`. Where the directory in which the job was started takes none, as on NFS 3, or has 40 already, it is a file in `.regrow-stamps-UID` there. Other such directories go without. You may delete those once the jobs have finished.
+If the working directory is read-only, the one that has the job directory in it takes the stamp. If neither does, the resume refuses.

@@ -74,3 +74,20 @@ It was run twice. Each time nine nodes were borrowed back, and the files were th
 | 256, as the test is now | 63 | 11 min 33 s | 54.6 s |
 
 The first version of the standby launcher read its allocation from variables that describe only its own step, and so exited at once. Six tests of `batch::` found that, and this one could not: it never loses the batch host.
+
+## A machine that comes back, as built
+
+A daemon that was only paused or cut off learns that it has been replaced, and starts again by itself as a spare. If the cut outlasts `--wait-for-machines`,
+it goes on trying only if the history in its job directory says that the job has gone on, or if that directory hangs. With no launcher,
+`regrow node tide --name n04` brings a machine back after a reboot. The file server, the name server or the machine's address may come back later than that.
+So a daemon that has run before says in its log why it `cannot start yet`, and tries again each second for `--wait-for-machines`.
+
+| The daemon | Waits out | And then exits with |
+|---|---|---|
+| starts again by itself | any error | 70 |
+| is started under a name that the job has had | an address, a name, a store or the job's copy of Regrow that cannot be had yet | 2 |
+| is started under any name | a job directory whose file system fails, as with `ENOTCONN`, `EIO` or `ESTALE`, for five minutes | 2 |
+
+A daemon whose name is held by a machine at another address waits, and joins once that one falls silent.
+A command that is wrong is refused at once, as is a second daemon on one port. A job directory that is not mounted looks like a wrong path,
+so a boot script should wait for the mount.

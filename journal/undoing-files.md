@@ -210,3 +210,58 @@ So waiting for the cache to expire is not enough. A roll-back lists its paths, a
 | renames a file | both names. For a directory, those of everything in it |
 | renames or links a new file | a mark that it is new, which is not synced |
 | renames a file of the archive to a name that another process has also emptied, removed or renamed since | a copy of it, in case the two race |
+
+## What a resume does, as built
+
+No call can set a time of change (`ctime`) or of birth. So the resumed ranks, their scripts and their children are shown the old ones, the first until the file next changes. Anybody else sees the time of the resume.
+A directory in which somebody else has made, removed or replaced a name since does not get its times back.
+
+**A running job cannot tell that it has archives.** Regrow only reads its files, from a thread with descriptors of its own. So link counts, times,
+locks, descriptor numbers and errors are as they would be without. One exception is the [stamp](../docs/archives.md#an-outdated-job-directory) on the directory in which it was started, which on NFS 3 is a hidden name there. The other is a time of last access that the system does not let a reader leave
+alone: that of a symbolic link, of another user's file, or on NFS.
+
+Your `chmod`, `setfacl` or `chgrp` of a file stays, unless the job has replaced that file or changed the same attribute. A backup causes no refusal, since a new time of change alone is no edit.
+
+**Nothing is deleted.** What is in the way goes to `JOB/set-aside/N`, with a list of where it came from. So does a copy of each file of
+up to 16 MiB that is rewritten, and of a larger one the end that is cut off and each MiB that is written over. With no room the resume does without those copies. A resume that is interrupted can be run again.
+
+In these cases `regrow resume` **refuses**, names the file or the program, and changes nothing. So does `--check`.
+
+| After the archive | To go on |
+|---|---|
+| something in `JOB/undo` was damaged or deleted, or an older `JOB/undo` has taken its place | bring it back from a backup that was made after the job ended |
+| the stored stdin was damaged or deleted | copy the original over it. Or accept, if the program reads no more of it |
+| `JOB/stdin.regrow-end`, which has the checksum of a stdin that came late, was deleted or damaged | bring it back from a backup. Or accept, if the stdin is right |
+| somebody replaced a file that the job had changed, or cut it short | bring the job's own file back, or move that one away |
+| somebody moved or deleted a file that the job had changed or renamed | bring it back, or accept |
+| somebody moved or deleted a directory in which the job had made a file, within its working directory or on the file system of that or of the job directory. A directory for temporary files, such as `TMPDIR`, or one in whose place there is another, counts only if it is found among the 200,000 nearest directory entries | bring it back, or accept |
+| somebody edited a file that the job had made or changed, or marks in `JOB/undo` were deleted | accept, with `--no-start`, and edit again. The edited version is in `JOB/set-aside` |
+| somebody, such as another job, appended to such a file, or made a file in a directory that the job had made | accept, with `--no-start`, and bring their lines or files back from `JOB/set-aside` |
+| somebody changed the mode, access control list, owner or group of something that would get its old one back | accept, with `--no-start`, and change it again |
+| both the job and others appended to a file that a launcher prints to, and that has not been begun anew | accept. The log stays whole, and gets the job's later lines again. Give ranks a log of their own |
+| the job [called a server](../docs/undoing-files.md#servers) | take back what that did, and accept |
+| the job ran an [unwatched program](../docs/scripts.md#unwatched-programs), such as a static one | take back what that did, and accept |
+| a process that was left running by a rank that had exited, and was no longer waited for, changed a file | take back what that did, and accept |
+| the dynamic loader complained into a file before the job had changed that | take that line out, or accept |
+| the job directory or `JOB/undo` was copied, emptied or restored, other than [after a stop](../docs/archives.md#copies-and-backups) | resume the original. Or make sure that the files are as at the archive, and accept |
+| the job ran `ssh`, `rsh`, `srun`, `sbatch`, `qsub` or `bsub` | take back what that did, and accept |
+| the job changed or left a file on a machine's own disk, in a job of several computers. What it made and removed again does not count | use other machines, or clear those disks, and accept |
+| the job left a file on the own disk of its only computer, and is resumed from another to run on a remote host | resume on that computer |
+| the job made a file on a shared file system that the resuming computer has not mounted, other than in a directory for temporary files | mount it |
+| the job changed a file that it may not read, or removed another user's | put it right, and accept |
+| the job removed a file, or changed a symbolic link or a FIFO, with another hard link, which is not among the 200,000 nearest directory entries | link it again, and accept |
+| several processes raced to move directories and to replace a file in them, and that file was lost | bring it back, and accept |
+
+These connections do not count as calls of a server:
+
+- name services and the system's log: DNS, nscd, sssd, LDAP, NIS, winbind, Avahi, systemd and `/dev/log`;
+- `squeue`, `sinfo`, `sacct`, `sstat`, `scontrol`, `qstat`, `bjobs` and `regrow`;
+- a local socket that is not there, or that the job has bound itself since the archive.
+
+Nothing, until the job has its first archive. After each archive, the *first* change to a thing writes a small record in `JOB/undo`, and syncs it.
+So do a process's first eight writes over a file's old bytes. Each later one that reaches other old bytes costs a rename or a link there, and a write that makes a file longer may too. The latter is synced if the job directory is on an own disk and the file on another. To note that a file is being written and has been closed costs two more, as does a rank's sync of it, up to four times a second. Old bytes that the job writes over are copied there first, a MiB at a time, and so is a file that it empties, replaces or deletes.
+
+Other machines may still have the later contents and names in their caches. So before its first rank starts, each machine of a resumed job looks up every path
+that was taken back, and drops its cached pages. On FUSE that takes 2.4 s more, and relies on names and attributes being cached for no more than the default of 1 s.
+
+If the file server gives errors, as GlusterFS does after an outage, the change waits for up to five minutes. If a record still cannot be written, the job halts before it makes the change.

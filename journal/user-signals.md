@@ -28,3 +28,12 @@ A wait that is interrupted ends with the receipt and begins anew, as it does whe
   change messages that others have had. So the daemon goes by new ground instead, and by whether the rank still communicates.
 - A program without a handler would die, be restarted, and die of the same signal. The rank tells its daemon instead, which ends the job.
 - A sleep has no number, so its receipt says how many sleeps came since the last numbered call. Threads can make that depend on timing, so their sleeps do not count.
+
+## When a handler runs, as built
+
+| The rank | Its handler runs | After a failure |
+|---|---|---|
+| waits or polls in MPI within five seconds, or begins a sleep and has never had a second thread | there | replay runs it at the same point |
+| does none of that, or has threads and blocks the signal | after those five seconds | the job halts, until the checkpoint that is taken at the rank's next call is durable |
+| is replaying | once it has passed its predecessor, or five seconds after the whole job has caught up, or when it has not communicated for a minute | as above |
+| has no handler | never: the job ends with 128 plus the signal, as it ends under MPICH | |

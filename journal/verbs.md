@@ -73,3 +73,13 @@ Under `strace -c`, a rank made no call to send or receive in a second with about
 - A choice of partition, service level or traffic class, and routing between subnets.
 - A second address for each machine. Checkpoints take the fast network only if the machine is named by it.
 - Waking a sleeping receiver. A byte on the socket after each pause would do that.
+
+## The bounds, as built
+
+A lane locks 256 KiB at each end, and 1 MiB more once it has long messages. Ranks use the default partition, service level and traffic class.
+
+Every lane begins on TCP, and moves within a fraction of a second. If it cannot, or if it breaks later, lanes to that machine use TCP for 2 s. That doubles with each failure, up to ten minutes. No message is lost.
+
+- Nothing wakes a rank for such a message. One that has stopped spinning sleeps for a sixteenth of the time that it has waited, and 4 ms at most. So give each rank a core.
+- Lanes are encrypted under `--no-encrypt` too, since only its tag shows that a write has landed whole.
+- Whoever can send on that network may guess a window's key. That lets them break its lane, but not read or forge a message.

@@ -64,3 +64,22 @@ The tests build both releases from the git history at `opt-level` 1, which took 
 ## What of an outsider's it may still take
 
 A resume takes back an outsider's edit within the job's own bytes, or an addition that fits in room which the job's count allows: that of a write which the crash cut off, or of bytes that another of its processes has truncated, in a file that it has not written from front to back or has emptied thousands of times. It keeps a copy in `JOB/set-aside` if the file has at most 16 MiB or the bytes were at its end.
+
+## Copies, as built
+
+`resume` takes the file at each path for the one that a rank or its script had open. It refuses a copy in these cases:
+
+| The copy is refused if | To go on |
+|---|---|
+| the original is still in its place | move that away |
+| the job was not stopped at the archive, or has run on since | resume the original, and stop it |
+| a file or working directory had been renamed or replaced while the job had it open, and the archive has only its old path | resume the original |
+| another job has the original's path and its working directory | move that away |
+| an older backup has been unpacked over the job | remove the job and its files, and unpack again |
+| the job directory has been copied out of its working directory, and something else has that path | put the copy there, or a symbolic link to it |
+| an open file has another length than at the stop, or an input or a file of up to 1 MiB has other contents | copy the files again, from the same moment |
+
+`--accept-wrong-files` overrides all but the first. If the copy lacks a file that was open, the job halts when it next uses that. Copy the file, and resume again.
+The job directory may also stay where it is while the program's files are copied or restored, with their times. A copy of the working directory must then equal its original in every name and byte.
+An open output, or a directory whose original is gone, is compared with what the stop saw, up to 1 MiB and 64 names. A larger one needs `--accept-wrong-files`.
+An open output that is shorter or older than at the stop is refused too, unless it has been emptied.
