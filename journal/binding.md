@@ -64,15 +64,5 @@ It also goes there at its first wait, so that on several sockets its memory shou
 
 ## The rules, as built
 
-Where options leave it open, these variables decide, in this order. With none of them ranks are not bound, as under MPICH, though ranks that fill a machine keep to a core each.
-
-| Of | Variables |
-|---|---|
-| MPICH | `HYDRA_BINDING`, `HYDRA_MAPPING` |
-| Open MPI | `OMPI_MCA_hwloc_base_binding_policy`, `OMPI_MCA_rmaps_base_mapping_policy`, and their `PRTE_MCA_` forms |
-| Intel MPI | `I_MPI_PIN`, `I_MPI_PIN_DOMAIN`, `I_MPI_PIN_PROCESSOR_LIST`, `I_MPI_PIN_ORDER` |
-| Slurm | `SLURM_CPU_BIND`, `SRUN_CPUS_PER_TASK`, and `SLURM_CPUS_PER_TASK`, which `sbatch --cpus-per-task` sets |
-| OpenMP | `OMP_NUM_THREADS`, if `OMP_PROC_BIND`, `OMP_PLACES` or `KMP_AFFINITY` binds threads. Those of all ranks would otherwise share the same cores |
-
 A daemon chooses among the CPUs that a scheduler or `taskset` has given it, each time that it starts a rank. It takes those on which the fewest ranks are bound, by any job on
 that computer. So a rank that has moved shares a core only until one is free. CPUs that you list are taken as they are, except by a rank that has moved.
