@@ -7,6 +7,8 @@
 2. On nine machines with ranks of 1 GiB, a checkpoint lost about 22 s where Regrow reckoned 4, and the pace fell a minute before it. Neither shows over loopback. What takes the cores?
 3. Do own schedules hold at the brief's shape, 4,096 ranks on 512 machines, through a slow machine, one loss, two, a rack and a loss during a recovery? And does an all-to-all on 256 now finish?
    On one computer that many daemons need a longer failure timeout, and no packet is lost. One core a machine is enough to answer it.
+4. Does what protection costs stay flat from 9 to 64 and 256 machines, with own schedules? Ranks that talk pause together and wait for the slowest link among them, and only separate machines have links of their own.
+   Two ranks on two cores a machine are the least that has both kinds of neighbour, and lets MPICH spin.
 
 ## The instruments
 
