@@ -24,6 +24,8 @@ use std::time::Duration;
 
 /// How long to search for a file without which the job would halt.
 pub const THOROUGH: Duration = Duration::from_secs(10);
+/// Such a search reads this many directories however slow they are.
+const NEAREST: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Location {
@@ -65,15 +67,21 @@ impl Location {
 
     /// Opens it with `O_PATH`. Another rank's rename can hide it from one search, so each is followed by a longer one.
     pub fn find(&self, patience: Duration) -> Option<OwnedFd> {
+        self.find_by(clock, patience)
+    }
+
+    fn find_by(&self, clock: impl Fn() -> Duration, patience: Duration) -> Option<OwnedFd> {
         let (deadline, mut allowed) = (clock() + patience, Duration::from_millis(50));
         loop {
             if let found @ Some(_) = self.at(&self.path) {
                 return found;
-            } else if clock() >= deadline || self.is_given_up() {
+            } else if self.is_given_up() {
                 return None;
+            } else if clock() >= deadline {
+                return (patience >= THOROUGH).then(|| self.search(|read| read < NEAREST))?;
             }
             let until = deadline.min(clock() + allowed);
-            if let found @ Some(_) = self.search(until) {
+            if let found @ Some(_) = self.search(|_| clock() < until) {
                 return found;
             }
             sleep(until.saturating_sub(clock()));
@@ -99,11 +107,13 @@ impl Location {
         (id == self.id || Board::inherited().is_some_and(is_remade)).then_some(file)
     }
 
-    fn search(&self, deadline: Duration) -> Option<OwnedFd> {
+    /// `goes_on` is told how many directories have been read.
+    fn search(&self, goes_on: impl Fn(usize) -> bool) -> Option<OwnedFd> {
         let last = Path::new(OsStr::from_bytes(&self.path));
         outwards(last.parent().map(Into::into), [])
-            .take_while(|_| clock() < deadline)
-            .flatten()
+            .enumerate()
+            .take_while(|(read, _)| goes_on(*read))
+            .flat_map(|(_, entries)| entries)
             .filter(|entry| entry.inode == self.id.inode || entry.path.file_name() == last.file_name())
             .find_map(|entry| self.at(entry.path.as_os_str().as_bytes()))
     }
@@ -156,6 +166,18 @@ mod tests {
 
         fs::remove_dir_all(at("c")).unwrap();
         assert!(location.find(Duration::from_millis(100)).is_none());
+    }
+
+    #[test]
+    fn a_thorough_search_finds_a_file_nearby_however_slow_the_computer_is() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |path: &str| home.path().join(path);
+        let location = Location::of(fs::File::create(at("copy")).unwrap().as_fd()).unwrap();
+        fs::create_dir(at("kept")).and_then(|()| fs::rename(at("copy"), at("kept/copy"))).unwrap();
+
+        let now = std::cell::Cell::new(Duration::ZERO);
+        let racing_clock = || now.replace(now.get() + 2 * THOROUGH);
+        assert!(location.find_by(racing_clock, THOROUGH).is_some());
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use super::step::{Answer, Kind, Stamp, Step, glance, source, stamp};
 use super::tape::{Deed, Former, NAP, Tape, Word};
 use super::{descent, present};
-use crate::location::{Location, refresh};
+use crate::location::{Location, THOROUGH, refresh};
 use crate::{lease, reopen};
 use libc::*;
 use regrow_shm::{Board, clock};
@@ -212,7 +212,7 @@ fn open_again(tape: &Tape, step: &Step, file: Location) -> Option<Returned> {
     let found = std::iter::once(file.clone())
         .chain((0..tape.0.incarnation()).map(kept))
         .find_map(|it| it.find(Duration::ZERO));
-    let path = [path_of(found.or_else(|| file.find(Duration::from_secs(1)))?.as_raw_fd()), vec![0]].concat();
+    let path = [path_of(found.or_else(|| file.find(THOROUGH))?.as_raw_fd()), vec![0]].concat();
     let flags = step.opening()?.1 & !(O_CREAT | O_EXCL | O_TRUNC);
     let args = [AT_FDCWD as usize, path.as_ptr() as usize, flags as usize, 0, 0, 0];
     let result = make(Syscall { number: SYS_openat, args });
