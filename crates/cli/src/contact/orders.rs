@@ -16,6 +16,8 @@ const CONTACTS: usize = 3;
 const CALL_EVERY: Duration = Duration::from_millis(100);
 /// A contact that has not answered with a quorum for this long gives way to another.
 const CONTACT_LASTS: Duration = Duration::from_secs(1);
+/// While none has, each gets longer, up to this. A slow machine would otherwise lose every connection before its first answer.
+const SLOW_CONTACT_LASTS: Duration = Duration::from_secs(10);
 /// Outlasts an election.
 const FAILURE_TIMEOUTS: u32 = 5;
 
@@ -111,7 +113,8 @@ impl Liaison {
 
     fn call(&mut self, request: Option<Request>, now: Time) {
         let roster = &self.view.roster;
-        let is_spent = |&id: &MachineId, heard: &mut Time| roster.is_lost(id) || now > *heard + CONTACT_LASTS;
+        let lasts = ((now - self.last_quorum) / 4).clamp(CONTACT_LASTS, SLOW_CONTACT_LASTS);
+        let is_spent = |&id: &MachineId, heard: &mut Time| roster.is_lost(id) || now > *heard + lasts;
         self.contacts.extract_if(.., is_spent).for_each(|(id, _)| self.client.mesh.forget(id));
         // Ids are random, so their order spreads the calls over the racks.
         let live: Vec<MachineId> = live(roster).map(|(id, _)| id).collect();
