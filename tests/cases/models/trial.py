@@ -47,7 +47,15 @@ class Trial:
         with open(self.home / "stdout", "ab") as out, open(self.home / "stderr", "ab") as err:
             self.launcher = self.cluster.start([self.cluster.regrow, *words], cwd=self.work, stdout=out, stderr=err)
 
+    def hold(self):
+        """Keeps the program from its last steps. See ../hold.h."""
+        (self.work / "hold").touch()
+
+    def release(self):
+        (self.work / "hold").unlink(missing_ok=True)
+
     def run(self, *program, options=(), ranks=4):
+        self.hold()
         self.launch("run", "-n", ranks, "--hosts", self.cluster.hosts, "--store", self.cluster.store, "--job", self.job,
                      *options, "--", *program)
 
@@ -64,8 +72,11 @@ class Trial:
         return (self.home / "stderr").read_text(errors="replace")
 
     def wait_until(self, is_true, what, limit=60):
-        end = time.time() + limit
+        """The limit begins anew with each step that is printed. These programs have only so many."""
+        steps = None
         while not is_true():
+            if steps != (steps := len(set(re.findall(r"^step \d+", self.stdout(), re.MULTILINE)))):
+                end = time.time() + limit
             if time.time() > end or self.launcher.poll() is not None and not is_true():
                 raise Unclear(f"{what} did not come: {self.stderr()[-600:]}")
             time.sleep(0.02)
@@ -102,10 +113,9 @@ class Trial:
         self.launcher.wait()
 
     def end(self, limit=80):
-        try:
-            return self.launcher.wait(limit)
-        except subprocess.TimeoutExpired:
-            raise Unclear(f"the job did not end in {limit} s: {self.stderr()[-600:]}")
+        self.release()
+        self.wait_until(lambda: self.launcher.poll() is not None, "the job's end", limit)
+        return self.launcher.returncode
 
     def reason(self):
         """The console's words for a halt, a doubt or a refusal."""

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <mpi.h>
 #include <unistd.h>
+#include "../hold.h"
 int main(int argc, char **argv) {
     char sums[300];
     MPI_Init(&argc, &argv);
@@ -14,5 +15,6 @@ int main(int argc, char **argv) {
         if (write(file, sums + at, 1) != 1) MPI_Abort(MPI_COMM_WORLD, 9);
         usleep(5000);
     }
+    hold();
     return MPI_Finalize();
 }

@@ -10,7 +10,7 @@ def run(arguments, limit_mib, kills, step=0):
     build(sys.argv[1], home, "fields.c")
     resource.setrlimit(resource.RLIMIT_DATA, (limit_mib << 20,) * 2)
     job = Job(sys.argv[1], home / "run", "-n 2 --machines 5 --log-memory 4GiB --checkpoint-every 5m", [home / "fields", *arguments])
-    if not (status := job.until(lambda it: f"step {step}" in job.stdout and it["ranks"][1]["pid"], 90)):
+    if not (status := job.until_worked(lambda it: f"step {step}" in job.stdout and it["ranks"][1]["pid"], 90)):
         print("UNDECIDED:", job.last_words()), sys.exit(99)
     signal_all([status["ranks"][1]["pid"]] * kills, SIGKILL)
     code = job.wait(120)

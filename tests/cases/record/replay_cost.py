@@ -11,7 +11,7 @@ def run(name, options, *arguments):
     build(sys.argv[1], home, f"{name}.c")
     cpu = lambda pid: sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
     job = Job(sys.argv[1], home / "run", options, [home / Path(name).name, *arguments])
-    if not (status := job.until(lambda it: "done" in job.stdout and it["ranks"][0]["pid"], 120)):
+    if not (status := job.until_worked(lambda it: "done" in job.stdout and it["ranks"][0]["pid"], 120)):
         print("UNDECIDED:", job.last_words()), sys.exit(99)
     first, began = cpu(old := status["ranks"][0]["pid"]), now()
     signal_all([old], SIGKILL)

@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
+#include "../hold.h"
 #define SEND(size, to) MPI_Send(field, size, MPI_CHAR, to, 0, MPI_COMM_WORLD)
 #define RECEIVE(size, from) MPI_Recv(field, size, MPI_CHAR, from, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
 static char field[600 << 10];
@@ -27,5 +28,6 @@ int main(int argc, char **argv) {
     if (me == 2 && !direct) RECEIVE(1, 0), SEND(1, 3);
     if (me == 3) RECEIVE(1, direct ? 0 : 2), puts("relayed");
     MPI_Barrier(MPI_COMM_WORLD);
+    hold();
     MPI_Finalize();
 }
