@@ -199,6 +199,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
 | [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
 | [One queue for all tests](quick-ci.md) | how `make test` shares the cores, and where its time goes |
+| [Cases on a slow computer](slow-computers.md) | which time limits broke, and what has taken their place |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [Random programs of file calls](random-file-programs.md) | a model keeps programs free of races, the kernel says what is right, and a tracer kills at any system call |
 | [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
@@ -761,6 +762,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A harmless command before `MPI_Init` halted a restart](bugs/harmless-command-before-init.md) | any child raised the fence of the start |
 | [The loading of UCX halted a replay](bugs/probe-of-shared-memory.md) | any `shmat` counted as a channel to other processes |
 | [A failure in `gzip` halted the job](bugs/command-that-had-changed-a-file.md) | a command that had changed a file could not be run again |
+| [A command's second run halted on a slow computer](bugs/search-for-a-moved-file-runs-out-of-time.md) | it had 1 s to find a file that the first had moved |
 | [A command that was run again saw the present](bugs/second-run-sees-the-present.md) | its clock, and its looks through `/proc`, were later than the changes that it had yet to repeat |
 | [A restored wrapper wrote over its helper's lines](bugs/wrapper-overwrites-its-helpers-lines.md) | its offset was that of its own capture |
 | [The log of `tee` lost lines with no failure](bugs/log-of-tee-loses-lines.md) | the rank wrote at an offset while its script appended, and traced programs were not copied; partly open |

@@ -8,6 +8,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 |---|---|
 | The all-to-all on 256 machines, the slow repair there, and the healthy machines that 512 daemons lost | They need that size |
 | The goals of speed and size | They are measured by `bench/`, and a test must not rest on timing |
+| A command that is killed at the very start of a write | The moment lies within the kernel, and 6 of 1,500 kills met it |
 | What was seen once | No cause is known, so there is nothing to repeat |
 | A halt for a long here-document | An independent test saw it, but 30 tries with 0.1 to 15 MB did not: on descriptors 0 and 3, from the wrapper and the launcher, with and without `exec`, read early or late, through a kill, a lost machine and a resume. NFS and a second computer were not tried |
 | A second run of several copies of a traced program at once | Their tracers have one descent, so they take each other's looks. Whether that halts the job rests on a race |
@@ -29,9 +30,3 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A pointer into two or three small records, which needs gfortran 13 or later.
 - [A command that is killed as it appends on NFS](bugs/command-killed-in-its-turn.md), which needs the emulated computer.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
-
-## A halt that is not explained
-
-The emulated case `command-cut-short@4.2` failed once at 95d6dce3, while the computer's host withheld a third of its cores and the case took twice its usual time. It had passed at 268f84d9, and no change between the two touches trails.
-The job halted since the command "did not do the same when it was run again", at the change to `copy`. The machine had been lost in a later `sleep`, so no change was under way.
-The case `models/failure-in-gzip-halts` had failed with the same words under load. That was put down to a loss within the call that makes the file, and the case now waits for the first byte. Neither was reproduced, so they may share another cause.
