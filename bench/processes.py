@@ -59,9 +59,13 @@ def variable(pid, wanted):
     return next((value for key, _, value in settings if key == wanted), None)
 
 
+def threads(pid: int) -> dict[int, float]:
+    """The CPU seconds of each thread that it has now."""
+    return {int(thread.name): int((_text(thread / "schedstat") or "0").split()[0]) / 1e9 for thread in _entries(pid, "task")}
+
+
 def cpu_seconds(pid):
-    """Of the threads that it has now."""
-    return sum(int((_text(thread / "schedstat") or "0").split()[0]) for thread in _entries(pid, "task")) / 1e9
+    return sum(threads(pid).values())
 
 
 def peak_resident(pid):

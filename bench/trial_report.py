@@ -130,7 +130,7 @@ def report(name, trial, records):
     timings = [dict(word.split("=") for word in line.split()[1:]) for one in firsts for line in one["lines"] if line.startswith("TIMING seconds")]
     if len(timings) > 1:
         print("seconds of steps:", spread((float(timing["seconds"]) for timing in timings), 2))
-    started = [one["events"][0]["unix_ms"] / 1000 - one["start"] for one in firsts if one.get("events")]
+    started = [one["events"][0]["unix_ms"] / 1000 - one["start"] for one in firsts if one.get("events") and not trial["is_mpich"]]
     stepped = [one["progress"][0][0] - one["start"] for one in firsts if one["progress"]]
     print(f"seconds to start: {spread(started)}; to the first step: {spread(stepped)};", end=" ")
     print(f"daemons began late by {spread(one['began'] - one['start'] for one in records)},", end=" ")
@@ -145,7 +145,8 @@ def report(name, trial, records):
             running = [status["counted"] for status in statuses if status["state"] == "running"]
             print(f"seconds for status: {spread((status['seconds'] for status in statuses), 2)};", end=" ")
             print(f"ranks with counters: {spread(running, 0)}, fewest {min(running, default=0)}")
-        print(*recoveries(trial, first), sep="\n", end="\n" * bool(trial["faults"]))
+        if trial["faults"] and not trial["is_mpich"]:
+            print(*recoveries(trial, first), sep="\n")
     if len(firsts) == 1 and firsts[0].get("phases"):
         print(*phases.report(trial, records), sep="\n")
     found = list(problems(trial, records))

@@ -1,5 +1,6 @@
 """One machine's part in one trial of bench/scale: its daemon, its faults, and what it measures."""
 
+import argparse
 import json
 import shutil
 import signal
@@ -8,6 +9,7 @@ import threading
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import processes
 from kit import mpich_commands
@@ -15,6 +17,8 @@ from trials import SLOW_SECONDS
 
 SAMPLE_EVERY = 1
 ASK_EVERY = 3
+# A rival is ended this long after a fault, and started again when Regrow's default --failure-timeout has passed.
+END_AFTER, RELAUNCH_AFTER = 2, 3
 
 
 def read_output(stream):
@@ -50,6 +54,56 @@ class MpichRun:
 
     def clear_up(self):
         processes.send(processes.descendants(), signal.SIGKILL)
+
+
+class RivalRun:
+    """A program with its own checkpoints, which is started again as a whole. Every machine knows when, from the plan.
+
+    A lost machine stands in for its own spare. It loses its copies in memory, but keeps its restart files, as a shared file system would.
+    """
+
+    def __init__(self, kit: Path, plan: argparse.Namespace, trial: dict[str, Any], job: dict[str, Any], address: str, scratch: Path) -> None:
+        form, every = trial["rival"]
+        self.is_in_memory, self.faults, self.address, self.output = form == "memory", trial["faults"], address, scratch / "output"
+        self.store = Path("/dev/shm/regrow-scale" if self.is_in_memory else plan.store, address)
+        program = ["env", f"PARTNERS_ADDRESS={address}", "timeout", str(plan.timeout), kit / "bin" / form, *trial["program"][1:]]
+        program += ["-d", self.store, "-n", str(plan.ranks), "-e", str(every)]
+        self.first, self.ranks = mpich_commands(kit, plan, job["addresses"], job["addresses"].index(address), program)
+        self.record = {"address": address, "job": job["name"], "samples": []}
+
+    def launch(self, at: float) -> list[subprocess.Popen[bytes]]:
+        self.store.mkdir(parents=True, exist_ok=True)
+        for command in self.first:
+            subprocess.Popen(command)
+        time.sleep(max(0, at - time.time()))
+        with self.output.open("a") as output:
+            return [subprocess.Popen(command, stdout=output) for command in self.ranks]
+
+    def run(self, start: float) -> dict[str, Any]:
+        ranks, losses = self.launch(start), []
+        for after, victims in self.faults:
+            time.sleep(max(0, start + after - time.time()))
+            if ranks[0].poll() is not None:
+                break
+            losses += [{"kind": "machine_lost", "machine": victim, "unix_ms": (start + after + END_AFTER) * 1000} for victim in victims]
+            if self.address in victims:
+                processes.send(processes.descendants(), signal.SIGSTOP)
+                if self.is_in_memory:
+                    shutil.rmtree(self.store)
+            time.sleep(max(0, start + after + END_AFTER - time.time()))
+            processes.send(processes.descendants(), signal.SIGKILL)
+            ranks = self.launch(start + after + RELAUNCH_AFTER)
+        code = max((rank.wait() for rank in ranks), key=abs)
+        if self.first:
+            lines = self.output.read_text().splitlines()
+            said = [line for line in lines if line.startswith(("resumed", "RESULT"))]
+            counts = Counter(line.partition(" ")[0] for line in lines)
+            self.record.update(lines=said, line_counts=counts, progress=[], events=losses, job_code=code, said="", statuses=[], console=[])
+        return self.record | {"began": start, "start": start, "ended": time.time(), "code": code}
+
+    def clear_up(self) -> None:
+        processes.send(processes.descendants(), signal.SIGKILL)
+        shutil.rmtree(self.store)
 
 
 class Run:

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 SIZES = (8, 32, 128)
 SLOW_SECONDS = 20
+RIVALS_INTERVALS = (5, 10, 20, 40, 80)
 PATTERNS = {
     "inward": "-d 500 named:8:10 any:8:10 named:65536 any:65536 gather:512 gatherv:16384 ring:8:100",
     "print": "print:80:10 print:8192:2 ring:8:50",
@@ -29,6 +30,8 @@ class Trial:
     sequential: list = field(default_factory=list)
     has_answer: bool = True
     is_mpich: bool = False
+    # With MPICH: which of programs/rival.c's two forms stands in for the program, and the seconds between its checkpoints.
+    rival: tuple[str, int] | None = None
 
 
 def catalogue(options):
@@ -83,6 +86,11 @@ def catalogue(options):
         }
         for number, flags in enumerate(options.variant):
             trials[f"{name}-variant-{number}"] = Trial(program, flags.split(), machines)
+    # Against what a lab would do instead. The gaps are unequal, so that no interval fits both.
+    program, twice = trials["noise-on"].program, [(options.gap, one), (round(2.4 * options.gap), [machines * 2 // 3])]
+    trials["race"] = Trial(program, faults=twice)
+    for form in ("memory", "files"):
+        trials |= {f"race-{form}-{every}": Trial(program, size=machines, faults=twice, is_mpich=True, rival=(form, every)) for every in RIVALS_INTERVALS}
     for trial in trials.values():
         trial.flags += options.flags.split()
     return trials

@@ -27,6 +27,7 @@ class Workload:
 
 WORKLOADS = {
     "named": Workload("halo", f"-w 40000 -m {STATE_MIB}", 5000, messages_per_step=8),
+    "unclocked": Workload("unclocked", f"-w 40000 -m {STATE_MIB}", 5000, messages_per_step=8),
     "wildcard": Workload("halo", f"-w 40000 -m {STATE_MIB} -a", 5000, messages_per_step=8),
     "waitany": Workload("edges", f"-w 40000 -m {STATE_MIB} -c waitany", 5000, messages_per_step=8),
     "waitsome": Workload("edges", f"-w 40000 -m {STATE_MIB} -c waitsome", 5000, messages_per_step=8),
@@ -68,7 +69,8 @@ def build(program, mpi, tools):
         fortran = [f"mpifort.{mpi}", "-O2", "-w", programs / "timers.f90", "stopwatch.o", "-o", program]
         subprocess.run(fortran, cwd=out, check=True)
     else:
-        sources = [(BENCH if program == "halo" else programs) / f"{program}.c", programs / "stopwatch.c"]
+        compiler += ["-DUNCLOCKED"] * (program == "unclocked")
+        sources = [BENCH / "halo.c" if program in ("halo", "unclocked") else programs / f"{program}.c", programs / "stopwatch.c"]
         sources += [programs / "own_core.c"] * (program in ("pingpong", "allreduce", "exchanges"))
         sources += [programs / "partners.c"] * (program == "rival")
         sources += [programs / "rival.c"] * (program == "restart_files")

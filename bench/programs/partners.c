@@ -1,15 +1,16 @@
 #define _GNU_SOURCE
 #include "partners.h"
+#include <arpa/inet.h>
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <pthread.h>
-#include <sched.h>
 #include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+const int LOSS_TAKES_COPIES = 1;
 
 enum { COPIES = 3, SLOTS = 2, HEADER = 4096, PART = 1 << 20 };
 
@@ -48,12 +49,9 @@ static void in_background(void *(*work)(void *), void *argument) {
     pthread_detach(thread);
 }
 
-static void give_way(void) { sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0}); }
-
 /* So that checkpoints take no page faults. */
 static void *prefault(void *argument) {
     struct partners *p = argument;
-    give_way();
     for (int slot = SLOTS - 1; slot >= 0; slot--)
         for (int copy = 0; copy < COPIES; copy++)
             for (size_t at = 0; at + PART <= p->bytes; at += PART)
@@ -64,7 +62,6 @@ static void *prefault(void *argument) {
 static void *ship(void *argument) {
     struct transfer *t = argument;
     struct partners *p = t->partners;
-    give_way();
     for (off_t at = sizeof(long); (size_t)at < p->bytes;)
         MUST(sendfile(t->socket, p->own_files[p->generation % SLOTS], &at, p->bytes - at) > 0);
     p->transfers--;
@@ -75,7 +72,6 @@ static void *keep(void *argument) {
     struct transfer *t = argument;
     struct partners *p = t->partners;
     struct header *copy = p->held[t->copy][p->generation % SLOTS];
-    give_way();
     copy->generation = 0;
     for (size_t at = sizeof(long), got; at < p->bytes; at += got)
         MUST((ssize_t)(got = recv(t->socket, (char *)copy + at, p->bytes - at, 0)) > 0);
@@ -85,7 +81,7 @@ static void *keep(void *argument) {
 }
 
 static void connect_copy(struct partners *p, int copy) {
-    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr.s_addr = inet_addr(getenv("PARTNERS_ADDRESS") ?: "127.0.0.1")};
     socklen_t length = sizeof address;
     int listener = socket(AF_INET, SOCK_STREAM, 0), outward = socket(AF_INET, SOCK_STREAM, 0);
     MUST(!bind(listener, &address, length) && !listen(listener, 1) && !getsockname(listener, &address, &length));

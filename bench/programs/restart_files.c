@@ -6,6 +6,8 @@
 
 #define MUST(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
 
+const int LOSS_TAKES_COPIES = 0;
+
 struct partners {
     const char *directory;
     int rank;
@@ -36,11 +38,10 @@ struct partners *meet_partners(const char *directory, int ranks_per_machine, con
 }
 
 long restore(struct partners *p, struct state *state) {
-    FILE *file = open_file(p, "latest", "r");
-    if (!file) return 0;
-    int is_named = fread(&p->latest, sizeof p->latest, 1, file);
-    fclose(file);
-    if (!is_named) return 0;
+    FILE *file = p->rank ? NULL : open_file(p, "latest", "r");
+    if (file) fread(&p->latest, sizeof p->latest, 1, file), fclose(file);
+    MPI_Bcast(&p->latest, sizeof p->latest, MPI_BYTE, 0, MPI_COMM_WORLD);
+    if (!p->latest.generation) return 0;
     MUST((file = open_slot(p, "r")) && fread(&state->digest, 8, 1, file) && fread(&state->cursor, 8, 1, file));
     MUST(fread(state->cell, 8 * state->cells, 1, file) && !fclose(file));
     return p->latest.step;

@@ -33,7 +33,8 @@ static void reduce_and_checkpoint(struct schedule *schedule, struct partners *pa
     if (schedule->under_way && rank == 0) printf("checkpoint %ld\n", ++schedule->complete), fflush(stdout);
     if (!(schedule->under_way = all[DUE])) return;
     checkpoint(partners, state, step + 1);
-    while (schedule->next <= now) schedule->next += schedule->every;
+    /* From the end of the pause, so that a slow disk still leaves time for work. MPI_Wtime would count as a step. */
+    schedule->next = PMPI_Wtime() + schedule->every;
 }
 
 int main(int argc, char **argv) {
@@ -70,9 +71,8 @@ int main(int argc, char **argv) {
     if (!first) seed(&state, rank);
 
     MPI_Barrier(MPI_COMM_WORLD);
-    /* After a failure some copies are missing, so the next checkpoint is due at once. */
     double now = MPI_Wtime();
-    schedule.next = first ? now : now + schedule.every;
+    schedule.next = first && LOSS_TAKES_COPIES ? now : now + schedule.every;
     if (rank == 0) printf("resumed %ld\n", first), fflush(stdout);
     for (long step = first; step < steps; step++) {
         compute(&state, exchange(&grid, &state, WAITALL), work);

@@ -69,5 +69,9 @@ __attribute__((destructor)) static void report(void) {
 
 double MPI_Wtime(void) {
     stopwatch_lap();
+#ifdef UNCLOCKED
+    return 0;
+#else
     return PMPI_Wtime();
+#endif
 }
