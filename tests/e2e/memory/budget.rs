@@ -1,9 +1,11 @@
 //! A machine's budget of memory: in a real control group, and what is said when a job does not fit.
 
 use super::{MIB, has_disk, leave};
-use regrow_tests::{Cluster, Program, Status};
+use regrow_tests::{Cluster, Job, Program, Status};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Instant;
 use tempfile::TempDir;
 
 /// A control group below the test's own, which all machines of a job share. It must outlive them.
@@ -90,17 +92,38 @@ fn job_with(free_mib: u64, options: &str, sizes: &str, setup: &str) -> Cluster {
     cluster
 }
 
+/// Until two more checkpoints have shown the daemon what the ranks now hold.
+fn change_field(cluster: &mut Cluster, command: &str, word: &str) {
+    let before = cluster.stdout().matches(word).count();
+    cluster.shell(command);
+    cluster.wait(word, |job| (job.stdout().matches(word).count() > before).then_some(()));
+    let checkpoints = cluster.status().ranks[0].checkpoints;
+    cluster.wait_for_checkpoints(checkpoints + 2);
+}
+
+/// Of the 400 MiB that seem free, 300 are for the field. What rank 0's log and staging hold is no part of those.
+fn leaves_room_for_the_field(job: &mut Job) -> bool {
+    let status = job.status();
+    let rank = &status.ranks[0];
+    let held = |fd| fs::metadata(format!("/proc/{}/fd/{fd}", rank.pid.unwrap())).unwrap().blocks() * 512;
+    rank.log_budget_bytes < 100 * MIB + held(1000) + held(1002)
+}
+
+/// A peak that does not return is forgotten by four times its age at the earliest. On a slow computer the budget may not have
+/// settled by then, so the model goes on with its output steps, as a real one does.
 #[test]
 fn logs_leave_room_for_a_field_that_the_model_has_held_before() {
     let mut cluster = job_with(3 * 400, "--checkpoint-every 1s", "1 300", "true");
-    let budget = |status: &Status| status.ranks[0].log_budget_bytes;
-    cluster.wait_until("a large budget", |status| !status.ranks.is_empty() && budget(status) > 200 * MIB);
-    cluster.tell("output").wait_for_line("taken");
-    let checkpoints = cluster.status().ranks[0].checkpoints;
-    cluster.wait_for_checkpoints(checkpoints + 2);
-    cluster.shell("rm output");
-    cluster.wait_for_line("freed");
-    cluster.wait_until("a budget that leaves room", |status| budget(status) < 100 * MIB);
+    let began = Instant::now();
+    cluster.wait_until("a large budget", |status| status.ranks[0].log_budget_bytes > 200 * MIB);
+    let output_step = |_| {
+        change_field(&mut cluster, "touch output", "taken");
+        let remembered_until = 4 * began.elapsed();
+        change_field(&mut cluster, "rm output", "freed");
+        let rest = remembered_until.saturating_sub(began.elapsed());
+        cluster.comes_within(rest.as_secs(), leaves_room_for_the_field)
+    };
+    assert!((0..3).any(output_step), "the logs may take the field's memory");
     cluster.stop().assert_passed();
 }
 
