@@ -213,6 +213,9 @@ fn beside_a_helper(start: &str, options: &str) -> Job {
     behind(&format!(r#"{helper}; exec >log; echo first; {start} "$@" >lines; echo last"#), options)
 }
 
+/// `--trust` goes by name, and until it has started its program the shell's child has the script's.
+const TRUSTED_HELPER: &str = "sh helper & until grep -qs helper /proc/$!/cmdline; do sleep 0.05; done;";
+
 const AROUND_THE_HELPER: &str = "first\nfrom the helper\nlast\n";
 
 fn let_helper_end(job: &mut Job) -> &mut Job {
@@ -236,7 +239,7 @@ fn a_restored_wrapper_writes_on_after_the_lines_of_a_helper_that_has_ended() {
 
 #[test]
 fn a_restored_wrapper_keeps_what_a_trusted_helper_has_written_since_the_checkpoint() {
-    let mut job = beside_a_helper("sh helper &", "--trust helper --checkpoint-every 1h");
+    let mut job = beside_a_helper(TRUSTED_HELPER, "--trust helper --checkpoint-every 1h");
     let_helper_end(job.wait_for_growth("lines")).kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().read("log"), AROUND_THE_HELPER);
 }
@@ -261,7 +264,7 @@ fn a_helper_that_could_not_be_captured_hinders_no_recovery_once_it_has_ended() {
 fn sharing_with_a_trusted_helper(redirection: &str, prepare: impl FnOnce(&mut Job)) -> Job {
     let options = "-n 1 --machines 1 --trust helper --checkpoint-every 1h";
     let mut job = Job::init(options, &Program::new("errands.c", "").through("starting.sh"));
-    std::fs::write(job.path("script"), format!(r#"exec {redirection}log; sh helper & "$@""#)).unwrap();
+    std::fs::write(job.path("script"), format!(r#"exec {redirection}log; {TRUSTED_HELPER} "$@""#)).unwrap();
     std::fs::write(
         job.path("helper"),
         "until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo from the helper",
