@@ -156,10 +156,12 @@ fn known_issue_a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_recei
 }
 
 /// A known issue. Messages that wait for a rank are in its memory and again in staging. Its own log is empty here.
+///
+/// The senders' logs fill, so the rank must take more. Otherwise only what was under way would pass the bound, on a quick computer.
 #[test]
 #[should_panic(expected = "more than the sizing allows")]
 fn known_issue_messages_that_wait_for_a_rank_fit_in_the_memory_that_is_set_aside_for_it() {
-    let options = "-n 18 --machines 3 -k 2 --checkpoint-every 1s --log-memory 8MiB";
+    let options = "-n 18 --machines 3 -k 2 --checkpoint-every 1s --log-memory 8MiB --log-spill 0";
     let mut job = Job::run(options, &Program::new("besieged.c", ""));
     let status = job.wait_for_line("ready").wait_for_checkpoints(1).status();
     let memory = format!("/proc/{}/status", status.ranks[0].pid.unwrap());
