@@ -2,12 +2,13 @@
 
 use crate::cores::Reservation;
 use crate::process::Process;
+use crate::progress::Progress;
 use crate::workspace::Workspace;
 use crate::{Outcome, Program, Status, output_of, staged_build, succeed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -233,7 +234,7 @@ impl Job {
 
     /// Like `finish`, but a job that fails panics with what the console said, which an expected failure can then name.
     pub fn finish_or_report(mut self) -> Outcome {
-        let exit = self.wait("the job to end", |job| job.console.as_mut()?.try_wait().unwrap());
+        let exit = self.wait_for_end(|job| job.console.as_mut()?.try_wait().unwrap());
         assert!(exit.success(), "{}", self.workspace.read("console.err"));
         self.finish()
     }
@@ -250,7 +251,7 @@ impl Job {
     /// Waits for the job to end with `code`, leaving nothing running.
     pub fn finish_with(mut self, code: i32) -> Outcome {
         self.delay = Duration::ZERO;
-        let exit = self.wait("the job to end", |job| {
+        let exit = self.wait_for_end(|job| {
             job.look();
             job.console.as_mut().expect("a console is attached").try_wait().unwrap()
         });
@@ -263,6 +264,18 @@ impl Job {
         let outcome = Outcome::of(self.workspace);
         assert_eq!(outcome.status.ranks.len(), self.ranks);
         outcome
+    }
+
+    /// Each tenth of a program's work that it reports is an event to wait for. There are only ten, so a livelock gains no time.
+    fn wait_for_end(&mut self, mut exit: impl FnMut(&mut Job) -> Option<ExitStatus>) -> ExitStatus {
+        let mut progress = Progress::of(self.path("console.out"));
+        loop {
+            let before = progress.percent();
+            let event = |job: &mut Job| exit(job).map(Some).or((progress.percent() > before).then_some(None));
+            if let Some(exit) = self.wait("the job to end", event) {
+                return exit;
+            }
+        }
     }
 
     pub(crate) fn assert_nothing_left_running(&self) {
@@ -287,14 +300,17 @@ impl Job {
         if self.console.is_some() {
             std::thread::sleep(std::mem::take(&mut self.delay));
         }
-        let deadline = Instant::now() + patience();
+        let began = Instant::now();
         loop {
             let ended = self.has_ended();
             if let Some(found) = attempt(self) {
+                if began.elapsed() > patience() / 10 {
+                    eprintln!("waited {} s for {what}", began.elapsed().as_secs());
+                }
                 return found;
             }
             assert!(!ended, "the job ended while the test was waiting for {what}");
-            if Instant::now() > deadline {
+            if began.elapsed() > patience() {
                 let status = output_of(&mut self.workspace.regrow("status job"));
                 self.workspace.processes().iter().for_each(|process| eprintln!("{}", process.describe()));
                 panic!("gave up waiting for {what}\n{}", String::from_utf8_lossy(&status.stdout));

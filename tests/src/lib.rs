@@ -27,6 +27,7 @@ mod orders;
 mod outcome;
 mod process;
 mod program;
+mod progress;
 pub mod random_files;
 mod slurm;
 mod sshd;
