@@ -200,6 +200,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
 | [One queue for all tests](quick-ci.md) | how `make test` shares the cores, and where its time goes |
 | [Cases on a slow computer](slow-computers.md) | which time limits broke, and what has taken their place |
+| [Tests on a slow machine](slow-machines.md) | why six tests failed under load, and why sleeping instead of yielding did not help |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [Random programs of file calls](random-file-programs.md) | a model keeps programs free of races, the kernel says what is right, and a tracer kills at any system call |
 | [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |

@@ -1,6 +1,7 @@
 """The one queue: longest first, as many at once as the cores can carry, and nothing twice. See journal/quick-ci.md."""
 
 import os
+import re
 import signal
 import tempfile
 import time
@@ -16,6 +17,9 @@ from .task import Cost, Task, start
 
 # A job that mostly waits still needs a core promptly when it wakes.
 LEAST_CORES = 0.5
+# Nor do ranks that wait for each other keep cores busy, least of all when they are starved. So many count as one core.
+# Ranks beyond the most do not count: such jobs test limits, and are mostly idle.
+RANKS_PER_CORE, MOST_RANKS = 4, 32
 # With less free disk than this, tests run one at a time.
 DISK_RESERVE = 3 * GB
 # What the directories of failed tests may hold in all.
@@ -48,6 +52,11 @@ def reason_in(output: str) -> list[str]:
     lines = [line for line in output.splitlines() if line.strip()]
     first = next((number for number, line in enumerate(lines) if "panicked at" in line), max(0, len(lines) - REASON_LINES))
     return [line[:200] for line in lines[first : first + REASON_LINES]]
+
+
+def cores_for_ranks_in(output: str) -> float:
+    """An end-to-end test prints each command that starts a job."""
+    return min(MOST_RANKS, max(map(int, re.findall(r'"-n" "(\d+)"', output)), default=0)) / RANKS_PER_CORE
 
 
 class Scheduler:
@@ -119,7 +128,7 @@ class Scheduler:
         counts = it.task.count(output)
         if status != 0 and not counts.failed:
             counts = Counts(failed=1) if sum(counts) <= 1 else counts._replace(failed=1)
-        cost = Cost(seconds, (usage.ru_utime + usage.ru_stime) / seconds)
+        cost = Cost(seconds, max((usage.ru_utime + usage.ru_stime) / seconds, cores_for_ranks_in(output)))
         self.results.append(Result(it.task, counts, it.began - self.began, cost, reason_in(output) if counts.failed else []))
         self.tell(self.results[-1], output)
         self.tidy(it.temporary, counts)

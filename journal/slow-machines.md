@@ -1,0 +1,47 @@
+# Tests on a slow machine
+
+## The problem
+
+The same commit passed `make test` on a calm machine, and failed four tests on one whose host took half of its cores. That run took 56 minutes instead of 26.
+Other tests had failed once each under heavy load. Every failure was traced to its cause.
+
+| Test | Cause | Change |
+|---|---|---|
+| `promises::orphans::two_neighbours_killed_together` | No hang. It had recovered in 2.1 s, and was past 90% of its 1,500 rounds when the wait for its end ran out | The queue books a core for every four ranks, and each tenth that a program reports is an event to wait for |
+| `memory::budget::logs_leave_room_for_a_field_...` | The test was wrong, as below | Replaced |
+| `companions::a_failure_halts_the_job_if_a_trusted_helper_...` | The shell's child had not started the helper by the first capture, so it had the script's name, and was not trusted. The job halted, with other words | The script waits until the helper runs |
+| `tuning::known_issue_messages_that_wait_...` | It passed the bound only by what was under way when the rank throttled its senders, which was too little on a slow machine | The senders' logs fill, which is the documented cause |
+| `faults::outages::a_rank_moves_to_a_spare_...` | It waits out five minutes, and had been run with `REGROW_TEST_PATIENCE=200` | None |
+| `binding::a_second_job_avoids_the_core_...` | Not found. A rank was on a core outside `--cpu-set`, in a run during which the tests' cpuset may have been shrunk | None |
+
+## The peak that seemed to be forgotten
+
+The first guess was that the daemon missed the peak. It did not. The test shows it a `/proc/meminfo` that always has 400 MiB free, and the daemon adds what it holds itself: 80 MiB of staging and 43 MiB of log.
+So the right budget after a field of 300 MiB is 168 MiB, and the test waited for less than 100. It passed only if it looked while the budget was still that of the time with the field.
+Otherwise the peak, of the job's first seconds, was rightly forgotten, and the budget rose to 390 MiB.
+
+The new test looks only after two checkpoints without the field, and allows for what the rank's log and staging hold.
+
+## Why `orphans.c` is slow
+
+Each of its rounds is a chain of wake-ups through ranks and daemons, and waits for the slowest of 32. Where every core is taken, a wake-up can wait out another process's slice, of 3 to 4 ms.
+Such a job keeps few cores busy just because it is starved. The four were recorded at two cores each, and so started together, beside the emulated computers.
+
+The first guess was `sched_yield`, which gives a computation a whole slice that no message can end. [The patch](patches/dear-offers.patch) has ranks and daemons sleep at once while offers are that dear.
+These are seconds for 100 rounds, by turns, on a part of a busy computer, beside six endless loops:
+
+| Setting | Ranks, machines, cores | Before | With the patch | With slices of 0.1 ms instead |
+|---|---|---|---|---|
+| all in one group of the scheduler | 6, 3, 6 | 1.9, 2.1 | 1.3, 1.3 | |
+| | 12, 6, 6 | 5.9, 5.7 | 2.1, 2.2 | |
+| each daemon and each loop in its own, as with autogroups | 10, 5, 10 | 4.2, 3.8, 2.7 | 3.0, 4.3, 2.9 | |
+| | 20, 5, 10 | 5.9, 5.0, 5.8 | 5.0, 6.4, 6.8 | |
+| | 10, 5, 10 | 2.9, 3.4, 2.9 | | 2.8, 3.5, 2.9 |
+| | 20, 5, 10 | 5.0, 4.3, 6.1 | | 4.4, 5.0, 6.4 |
+
+So the guess holds only within one group. The tests run with autogroups, and a scheduler gives jobs cores of their own. Neither change was kept.
+
+## The watchdog
+
+A longer limit for every wait would find each hang later, and would still be a limit on speed. Counting any output as progress would miss a livelock that prints.
+So only `done N%` counts, only if N has risen, and only in the wait for the job's end. A job that stands still or circles for 600 s fails as before.
