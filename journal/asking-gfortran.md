@@ -19,4 +19,19 @@ An independent test found that CMake did not recognize a wrapped linker in the o
 
 A unit test of the library's own check began to fail in most runs, with no change to that code. Its ten records all held 97 before the component, which is the size word of a block of ten reals.
 The walk from that false block left the array, and came down on a true block, whenever one of 64 bytes followed. So the pointer was taken for an array with an unset span. The test had passed by the heap's layout.
-It now fixes what follows the array, and an expected failure has the bad layout. A walk from the heap's start would be a proof, at a cost for each block, and was not built.
+It now fixes what follows the array.
+
+Such a look at the heap no longer overrules a span. It only raises the suspicion, and one of two proofs must follow, or the job ends:
+
+- The sizes lead to the array from the first block of the main heap, and the records would not fit its block. That reads one word for each earlier block, in each call that is under suspicion.
+- There is an unmapped page among the supposed records.
+
+| Option | Outcome |
+|---|---|
+| Refuse whatever looks like a block | It would refuse `a = pack(...)` of any size under gfortran 11, whenever a small number lay on the stack |
+| Decide by the compiler's version | Only 12 sets every span, and that is used already |
+| Walk from the start of a thread's heap, or of a mapping | The first depends on the C library's version. The second may begin in the program's own data |
+| Raise `malloc`'s threshold, so that large arrays are in the main heap | Not built. It changes every such program's use of memory |
+
+So a block with a mapping of its own, or in a thread's heap, is now refused if its stray span is small enough to stay within mapped memory. With a descriptor that was written out, 400,000 integers were refused for spans of 8 and 64, and right for 1,000.
+`tests/cases/mpi/wet_points.f90` was right under gfortran 11 with 6 to 3,000,000 points and 16, 64 or 1,000 on the stack, in all 18 runs.

@@ -12,7 +12,7 @@ that is longer than its elements, and nothing in the descriptor tells the two ap
 ## Fix
 
 The library looks at the memory (`mpi/src/abi/span.rs`). A span is not believed if it leads out of mapped memory, or out of a block that `malloc` has made for just this array.
-If such a block is so small that both readings fit, the job ends. This also mends programs that were built with MPICH's module.
+If such a block is so small that both readings fit, or [cannot be proved to be one](../asking-gfortran.md#data-that-looks-like-a-heap), the job ends. This also mends programs that were built with MPICH's module.
 
 | Option | Outcome, with gfortran 8.5, 9.5, 10.4, 11.3, 12.2, 12.4, 13.4, 14 and 15.3 |
 |---|---|
@@ -26,4 +26,4 @@ If such a block is so small that both readings fit, the job ends. This also mend
 
 ## Test
 
-The case `mpi/f08-sends-wrong-data-with-gfortran-11`, `fortran_arguments::`, and the tests in `span.rs`, one of which is expected to fail.
+The case `mpi/f08-sends-wrong-data-with-gfortran-11`, `fortran_arguments::`, and the tests in `span.rs`.

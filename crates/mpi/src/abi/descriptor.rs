@@ -79,7 +79,11 @@ impl Array<'_> {
         // SAFETY: in each layout, three words for each dimension begin there.
         let dimensions = unsafe { std::slice::from_raw_parts(words.add(first).cast(), rank) };
         if let Layout::Gfortran { span } = &mut layout {
-            *span = true_span(base, element_len as isize, *span, dimensions);
+            *span = true_span(base, element_len as isize, *span, dimensions).unwrap_or_else(|| {
+                let why = "The program passed mpi_f08 an array whose descriptor gfortran may have left incomplete. If an \
+                           assignment allocates it, allocate it first. If it is a pointer to a component, pass a copy.";
+                end_job(ERR_BUFFER, why)
+            });
         }
         Some(Self { base, element_len, layout, dimensions })
     }

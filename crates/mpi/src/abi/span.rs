@@ -2,11 +2,13 @@
 //!
 //! A span is the unit of the strides. It is an element's length, except in a pointer to one component of an array of records.
 //! But gfortran never sets it in an array that an assignment such as `a = pack(...)` has allocated, so it is then whatever lay
-//! on the stack. Nothing in the descriptor tells the two apart. The memory that it describes mostly does. Where
-//! `mpifort` can tell, it has had the span set already.
+//! on the stack. Nothing in the descriptor tells the two apart. Where `mpifort` can tell, it has had the span set already.
+//!
+//! **A span is overruled only by proof that no array of records can be there.** One that only looks unset is refused.
 
-use crate::constants::ERR_BUFFER;
-use crate::error::end_job;
+use rustix::fs::{Mode, OFlags};
+use rustix::mm::{MsyncFlags, msync};
+use std::sync::LazyLock;
 
 const PAGE: usize = 4096;
 /// The C library keeps a block's size in the word before it, with flags in the low bits.
@@ -18,10 +20,15 @@ const SMALLEST_BLOCK: usize = 32;
 /// So many blocks beyond an array must follow each other, before its own data is ruled out as their sizes.
 const PROOF: usize = 8;
 
-/// `dimensions` has each one's stride and bounds.
-pub fn true_span(base: *mut u8, element_len: isize, stated: isize, dimensions: &[[isize; 3]]) -> isize {
+/// `dimensions` has each one's stride and bounds. `None` if it may be either.
+pub fn true_span(
+    base: *mut u8,
+    element_len: isize,
+    stated: isize,
+    dimensions: &[[isize; 3]],
+) -> Option<isize> {
     if stated <= element_len {
-        return element_len;
+        return Some(element_len);
     }
     let (mut count, mut last, mut is_dense) = (1, 0, true);
     for &[stride, lower, upper] in dimensions {
@@ -29,26 +36,51 @@ pub fn true_span(base: *mut u8, element_len: isize, stated: isize, dimensions: &
         last += stride * (upper - lower);
         count *= (upper - lower + 1).max(0);
     }
-    if !last.checked_mul(stated).is_some_and(|it| count > 1 && is_mapped(base.wrapping_offset(it))) {
-        return element_len;
-    }
+    let Some(reach) =
+        last.checked_mul(stated).filter(|&it| count > 1 && is_mapped(base.wrapping_offset(it), 1))
+    else {
+        return Some(element_len);
+    };
     let [whole, of_records] = [element_len, stated].map(|span| count.saturating_mul(span) as usize);
     match is_dense.then(|| block_made_for(base, whole, of_records)).flatten() {
-        None => stated,
-        Some(_) if super::compilers::are_all_12() => stated,
-        Some(room) if of_records > room => element_len,
-        Some(_) => end_job(
-            ERR_BUFFER,
-            "The program passed mpi_f08 an array whose descriptor gfortran may have left incomplete. If an assignment \
-             allocates it, allocate it first. If it is a pointer to a component, pass a copy.",
-        ),
+        None => Some(stated),
+        Some(_) if super::compilers::are_all_12() => Some(stated),
+        Some(room) => (of_records > room && begins_block_of_heap(base) || !is_mapped(base, reach as usize))
+            .then_some(element_len),
     }
 }
 
-/// The room in the block at `base`, if `malloc` has made one there for `len` bytes.
+/// Whether the sizes lead there from the first block of the main heap, so that none of them is the program's data.
+fn begins_block_of_heap(base: *mut u8) -> bool {
+    static START: LazyLock<Option<usize>> = LazyLock::new(start_of_heap);
+    // SAFETY: this only asks.
+    let end = unsafe { libc::sbrk(0) }.addr();
+    let Some(start) = START.filter(|&start| (start..end).contains(&base.addr())) else { return false };
+    let mut at = (start + 16).next_multiple_of(BLOCK_ALIGNMENT);
+    while at < base.addr() {
+        // SAFETY: the heap is mapped from its start up to an array that is in use.
+        let size = unsafe { base.with_addr(at - 8).cast::<usize>().read_volatile() } & !FLAGS;
+        if size < SMALLEST_BLOCK {
+            return false;
+        }
+        at = at.saturating_add(size);
+    }
+    at == base.addr()
+}
+
+/// Field 47 of proc(5). The second is a name, which may contain anything.
+fn start_of_heap() -> Option<usize> {
+    let (file, mut text) =
+        (rustix::fs::open(c"/proc/thread-self/stat", OFlags::CLOEXEC, Mode::empty()).ok()?, [0; 2048]);
+    let len = rustix::io::read(file, &mut text).ok()?;
+    let after_name = str::from_utf8(text[..len].rsplit(|&byte| byte == b')').next()?).ok()?;
+    after_name.split_whitespace().nth(47 - 3)?.parse().ok().filter(|&start| start != 0)
+}
+
+/// The room in the block at `base`, if it looks as if `malloc` had made one there for `len` bytes.
 ///
-/// The word before a component is the program's, and may be any number. So may the next `doubtful` bytes. But only a true size
-/// leads from block to block beyond those, or to the end of the heap.
+/// The word before a component is the program's, and may be any number. So may the next `doubtful` bytes. But a true size
+/// also leads from block to block beyond those, or to the end of the heap.
 fn block_made_for(base: *mut u8, len: usize, doubtful: usize) -> Option<usize> {
     let header = |at: usize| {
         let word = word_at(base.wrapping_add(at).cast::<usize>().wrapping_sub(1))?;
@@ -70,7 +102,7 @@ fn block_made_for(base: *mut u8, len: usize, doubtful: usize) -> Option<usize> {
         at = at.checked_add(header(at).filter(|it| it.1 & HAS_OWN_MAPPING == 0)?.0)?;
         beyond += usize::from(at > doubtful);
         let end = base.wrapping_add(at - 16);
-        if end.addr().is_multiple_of(PAGE) && is_mapped(end.wrapping_sub(1)) && header(at).is_none() {
+        if end.addr().is_multiple_of(PAGE) && is_mapped(end.wrapping_sub(1), 1) && header(at).is_none() {
             break;
         }
     }
@@ -85,9 +117,10 @@ fn word_at(address: *const usize) -> Option<usize> {
     }
 }
 
-fn is_mapped(address: *mut u8) -> bool {
-    // SAFETY: this writes one byte, for the one page.
-    unsafe { libc::mincore(address.map_addr(|it| it / PAGE * PAGE).cast(), 1, &mut 0) == 0 }
+fn is_mapped(start: *mut u8, len: usize) -> bool {
+    let before = start.addr() % PAGE;
+    // SAFETY: with this flag the kernel only looks for holes.
+    unsafe { msync(start.wrapping_sub(before).cast(), before + len, MsyncFlags::ASYNC).is_ok() }
 }
 
 #[cfg(test)]
@@ -95,7 +128,7 @@ mod tests {
     use super::*;
 
     /// Of an array of doubles that begins at `at` in a new block of `len` bytes.
-    fn span_of(len: isize, at: usize, stated: isize, dimension: [isize; 3]) -> isize {
+    fn span_of(len: isize, at: usize, stated: isize, dimension: [isize; 3]) -> Option<isize> {
         // SAFETY: the array begins within the block, which is freed last.
         unsafe {
             let block = libc::calloc(len as usize, 1);
@@ -105,28 +138,33 @@ mod tests {
         }
     }
 
+    /// A test's thread has a heap of its own, of which nothing can be proved. `fortran_arguments` has arrays of the main one.
     #[test]
-    fn an_allocated_array_has_whole_elements_whatever_its_span_says() {
+    fn an_allocated_array_has_whole_elements_or_is_refused_if_its_span_leads_to_memory() {
         for count in [6, 7, 1000, 5_000_000] {
             for stated in [isize::MIN, 0, 1, 16, 64, 4096, 0x7fff_0000_0000, isize::MAX] {
-                assert_eq!(span_of(8 * count, 0, stated, [1, 1, count]), 8, "{count} {stated}");
+                let span = span_of(8 * count, 0, stated, [1, 1, count]);
+                assert!(
+                    span == Some(8) || span.is_none() && (16..=4096).contains(&stated),
+                    "{count} {stated}"
+                );
             }
         }
     }
 
     #[test]
     fn a_section_whose_span_leads_out_of_memory_has_whole_elements() {
-        assert_eq!(span_of(72, 8, 1 << 50, [2, 1, 4]), 8);
+        assert_eq!(span_of(72, 8, 1 << 50, [2, 1, 4]), Some(8));
     }
 
     /// From version 13 gfortran passes the unset span on to sections. A pointer to a component can have the same descriptor.
     #[test]
     fn a_section_keeps_a_span_that_leads_to_memory() {
-        assert_eq!(span_of(8000, 8, 16, [2, 1, 4]), 16);
+        assert_eq!(span_of(8000, 8, 16, [2, 1, 4]), Some(16));
     }
 
     /// The span that is found for a pointer to the third component of `count` cells. `beyond` is the memory after them.
-    fn span_of_salt(count: isize, second: impl Fn(isize) -> isize, beyond: [isize; 4]) -> isize {
+    fn span_of_salt(count: isize, second: impl Fn(isize) -> isize, beyond: [isize; 4]) -> Option<isize> {
         #[repr(align(4096))]
         struct Pages([[isize; 4]; 256]);
         let cell = |at| if at < count { [1, second(at), 35, 9] } else { beyond };
@@ -135,9 +173,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the span is wrong")]
-    fn known_issue_a_pointer_keeps_its_span_though_the_component_before_it_leads_to_blocks() {
-        assert_eq!(span_of_salt(10, |_| 97, [0, 65, 0, 0]), 32, "the span is wrong");
+    fn a_pointer_is_refused_if_the_component_before_it_leads_to_blocks() {
+        assert_eq!(span_of_salt(10, |_| 97, [0, 65, 0, 0]), None);
     }
 
     #[test]
@@ -145,7 +182,7 @@ mod tests {
         for (count, step) in [(2, 0), (3, 1), (10, 0), (10, 1), (10, 16), (11, 0), (40, 0)] {
             for first in 0..2000 {
                 let span = span_of_salt(count, |at| first + step * at, [0; 4]);
-                assert_eq!(span, 32, "{count} cells from {first}");
+                assert_eq!(span, Some(32), "{count} cells from {first}");
             }
         }
     }
@@ -154,7 +191,7 @@ mod tests {
     fn a_pointer_to_any_component_keeps_its_span() {
         for count in [2, 3, 1000, 1_000_000] {
             for at in [0, 8, 16, 24] {
-                assert_eq!(span_of(32 * count, at, 32, [1, 1, count]), 32, "{count} {at}");
+                assert_eq!(span_of(32 * count, at, 32, [1, 1, count]), Some(32), "{count} {at}");
             }
         }
     }
