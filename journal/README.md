@@ -154,6 +154,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, and fenced at the end |
 | [Appends on NFS](nfs-appends.md) | ranks take turns; a limit on the size once stopped a late one |
 | [A lost machine's unfinished change](unfinished-changes.md) | watched on every file system, until its process has provably stopped |
+| [Late writes and other ranks](late-writes-and-other-ranks.md) | another rank's change of the same bytes is a doubt, whatever the file shows |
 | [Files' times that show late](late-times.md) | use the file before trusting them |
 
 ## Scripts, commands and signals

@@ -35,7 +35,7 @@ Each rank that ends writes down how the call would show in the file. The daemon 
 A copy during the job was ruled out: a rank on the same client would go on writing to the old file, and nobody knows which ranks have it open.
 
 A machine may also have come back unheard, with its daemon killed. Its own rank's successor looks before it writes over the call, and so misses no landing. Other ranks do not look.
-If one of them has changed those bytes, the fence therefore needs proof that no rank has read them, and that every block differs from the call's.
+If one of them has changed those bytes, the job therefore [gets a doubt](late-writes-and-other-ranks.md).
 
 ## What remains
 

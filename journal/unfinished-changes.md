@@ -79,13 +79,13 @@ A machine may be reconnected, finish its call and only then reboot. That shows i
 
 A late write matters only if the job has changed those bytes again, and has not deleted the file. A late append always matters, and a late change of name does if that name is no longer as it would leave it.
 The job undoes a late write that nobody has read, on NFS, ext4 and tmpfs. For any other harm it halts or gets a doubt.
-It can miss a write that lands over *another* rank's bytes: if that comes between two adjoining writes of that rank, if the machine is then rebooted, or if a part is written again long before the end or before a resume.
+If *another* rank changes those bytes, there is [always a doubt](late-writes-and-other-ranks.md).
 
 If harm could still come when the job ends, it *fences* the file: an identical copy takes its place, which the call cannot reach. That needs time and room for the copy, which on Lustre gets its directory's striping.
 A program outside the job that has the file open must open it again. These cannot be fenced, and leave a doubt:
 
 - a call that changes a name or an attribute, a call of a child or a script, or one that only a resume has found;
-- a write to bytes that another rank has changed since, if its own rank has too, any rank may have read them, or a block is as the call would leave it, or a truncation of a file that other ranks write;
+- a write to bytes that another rank has changed since, or a truncation of a file that other ranks write;
 - an append to a file that the job has since cut short, or to which others have appended the same bytes;
 - a file with a second name or another owner, or to which the launcher prints;
 - any file, if each machine has only a copy of the job directory.

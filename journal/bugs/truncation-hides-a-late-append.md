@@ -22,11 +22,6 @@ Another rank wrote over a frozen write's bytes, that write landed, and its own r
 If both its own rank and another have changed those bytes, the job now ends with a doubt. Seed 86 of `no_write_is_sent_again_unless_a_successor_would_watch_for_it` shows that.
 
 It was still missed if only other ranks had written there, once before the call landed and in part afterwards. `regrow-file-sim 0 40 --overwrites 5 --only freeze` showed that in 4 of 280 runs with one fault.
-The write is now cut at the edges of the other ranks' claims. A piece that they have changed, and that has the late bytes, leaves a doubt. That mends the four, and four runs that were right have a doubt too.
-To doubt every partial change was rejected: one rank often fills a file, and the others write their parts of it.
+The write was then cut at the edges of the other ranks' claims, and a piece that had the late bytes left a doubt. That mended the four.
 
-Three cases remain. All were found by reading, and the simulator has hit none. Only the first has a unit test.
-
-- A rank's adjoining writes share one claim, so a call that lands between two of them is missed.
-- The edges are lost with old claims, and with a resume.
-- Once the machine is known to have been rebooted, what it had put over another rank's bytes leaves no doubt.
+It missed a call that landed between two adjoining writes, claims that had been dropped, and a reboot. [One rule](../late-writes-and-other-ranks.md) has replaced it.

@@ -362,10 +362,11 @@ fn assert_says_after_freeze_in(how: &str, text: &str, commands: &str, expected: 
         finished() {{ touch stop; await "regrow status job --json | grep -q state.:.finished"; }}
         {commands}"#
     );
-    let options = "-n 1 -k 2 --checkpoint-every 1h --host-list 'a,b,c,d spare'";
+    let ranks = if ["shared", "taken"].contains(&how) { 2 } else { 1 };
+    let options = format!("-n {ranks} -k 2 --checkpoint-every 1h --host-list 'a,b,c,d spare'");
     crate::own_disks::assert_says_after(
         "ln -s $PWD/out /srv/shared; cd /srv/shared",
-        options,
+        &options,
         &wrapper,
         "",
         &commands,
@@ -392,20 +393,66 @@ fn another_computers_write_that_cannot_be_fenced_is_a_doubt_until_a_daemon_there
     assert_says_after_freeze_elsewhere(&heard("kill -KILL $rank;"), &["exit 0"]);
 }
 
+const SWITCH_OFF: &str = "kill -KILL $rank; find job/in-flight -type f -delete";
+
+/// The commands that reboot the frozen computer, and then let the job end.
+fn after_reboot(before: &str, after: &str) -> String {
+    format!(
+        r#"{before}; kill -KILL $daemon; (cd $INSIDE; reboot a); before=$(cksum <job/heard/a)
+        ssh a regrow node $PWD/job --name e --address a:7799 --store /var/tmp/e 4>&- &
+        await '[ "$(cksum <job/heard/a)" != "$before" ]'; touch stop; ended; {after}"#
+    )
+}
+
 /// No look at the file shows whether such a call has landed, and the job might have acted on it.
 #[test]
 fn a_change_of_mode_that_may_have_landed_before_a_reboot_leaves_a_doubt_unless_the_user_rules_that_out() {
-    let rebooted = |before: &str| {
-        format!(
-            r#"{before}; kill -KILL $daemon; (cd $INSIDE; reboot a); before=$(cksum <job/heard/a)
-            ssh a regrow node $PWD/job --name e --address a:7799 --store /var/tmp/e 4>&- &
-            await '[ "$(cksum <job/heard/a)" != "$before" ]'; touch stop; ended; stat -c 'mode %a' log"#
-        )
-    };
+    let rebooted = |before| after_reboot(before, "stat -c 'mode %a' log");
     let expected = ["a was changing /srv/shared/log", "exit 1", "mode 644"];
     assert_says_after_freeze_in("protect", "chmod", &rebooted("thaw"), &expected);
-    let switched_off = rebooted("kill -KILL $rank; find job/in-flight -type f -delete");
+    let switched_off = rebooted(SWITCH_OFF);
     assert_says_after_freeze_in("protect", "chmod", &switched_off, &["exit 0", "mode 600"]);
+}
+
+#[test]
+fn a_late_write_that_lands_between_two_adjoining_writes_of_another_rank_leaves_a_doubt() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("paused.c", "adjoining"));
+    let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    job.wait("the first write", |job| (read_to_string(job.path("log")).ok()? == "ABne\n").then_some(()));
+    assert!(freeze.wait().unwrap().success());
+    let other = job.wait_to_see("the other rank", |it| it.ranks[1].pid.is_some()).ranks[1].pid;
+    assert!(other.and_then(Process::find).unwrap().signal(Signal::WINCH));
+    assert_eq!(read_to_string(job.wait_for_file("done").path("log")).unwrap(), "liCD\n");
+    daemon.signal(Signal::CONT);
+    job.stop_with_doubt("log when it was lost");
+}
+
+#[test]
+fn a_late_write_over_another_ranks_bytes_leaves_a_doubt_after_a_reboot_unless_the_user_rules_that_out() {
+    let expected = ["a was changing /srv/shared/log", "exit 1", "then line"];
+    assert_says_after_freeze_in("shared", "line", &after_reboot("thaw", "echo then $(<log)"), &expected);
+    let switched_off = after_reboot(SWITCH_OFF, "echo then $(<log)");
+    assert_says_after_freeze_in("shared", "line", &switched_off, &["exit 0", "then ABne"]);
+}
+
+/// Nothing shows whether the write has landed. Here it does not, since a look just then would halt the job.
+#[test]
+fn a_late_write_that_another_rank_may_have_read_and_deleted_leaves_a_doubt_after_a_reboot() {
+    let commands = after_reboot("kill -KILL $rank; touch take; await '[ ! -e log ]'", "");
+    assert_says_after_freeze_in("taken", "line", &commands, &["a was changing /srv/shared/log", "exit 1"]);
+}
+
+/// The file is then just as its own rank has left it, and only the claims of the last leg show the other's write.
+#[test]
+fn a_late_write_over_another_ranks_bytes_leaves_a_doubt_after_a_resume() {
+    let commands = "thaw; kill -KILL $daemon; stop; touch stop; launch resume job --host-list b,c,d; ended";
+    assert_says_after_freeze_in(
+        "shared",
+        "line",
+        commands,
+        &["log line", "a was changing /srv/shared/log", "exit 1"],
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 #include "testing.h"
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <signal.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
@@ -40,9 +41,38 @@ static void clone_range(void) {
     _exit(0);
 }
 
+/* A signal leads to the second write, since any look at a file could end the claim of the first. */
+static void write_over(int adjoins) {
+    sigset_t next;
+    int log = open("log", O_WRONLY), number;
+    sigemptyset(&next);
+    sigaddset(&next, SIGWINCH);
+    sigprocmask(SIG_BLOCK, &next, NULL);
+    REQUIRE(write(log, "AB", 2) == 2, "the log cannot be written over");
+    REQUIRE(!adjoins || (sigwait(&next, &number) == 0 && write(log, "CD", 2) == 2), "the log cannot be written on");
+    REQUIRE(close(log) == 0, "the log cannot be closed");
+}
+
+static void take_log(void) {
+    char line[5];
+    await("take");
+    int log = open("log", O_RDONLY), copy = creat("copy", 0644);
+    REQUIRE(read(log, line, 5) == 5 && write(copy, line, 5) == 5, "the log cannot be copied");
+    REQUIRE(!close(log) && !close(copy) && !unlink("log"), "the log cannot be deleted");
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|empty|replace|child|request|unlock|clone|protect");
-    if (!strcmp(argv[1], "clone")) {
+    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|empty|replace|child|request|unlock|clone|protect|shared|adjoining|taken");
+    if (!strcmp(argv[1], "taken")) {
+        if (rank == 0) write_line(0, 1), close(creat("done", 0644));
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 1) take_log();
+    } else if (!strcmp(argv[1], "shared") || !strcmp(argv[1], "adjoining")) {
+        if (rank == 0) write_line(0, 0);
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 1) write_over(!strcmp(argv[1], "adjoining"));
+        MPI_Barrier(MPI_COMM_WORLD);
+    } else if (!strcmp(argv[1], "clone")) {
         if (fork() == 0) clone_range();
     } else if (!strcmp(argv[1], "request")) {
         mkdir("queue", 0755);

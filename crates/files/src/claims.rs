@@ -346,7 +346,7 @@ impl Log {
         })?;
         self.ticks.note_logged(entry.len());
         self.has_ended_any |= stage == Stage::Ended;
-        if len >= FULL.0 && clock() >= self.part_began + FULL.1 {
+        if len >= FULL.0 && clock() >= self.part_began + FULL.1 && super::late::note_company(self).is_ok() {
             self.note_closed();
             let _ = self
                 .part
@@ -549,44 +549,16 @@ impl Log {
         Ok(unended.and_then(|it| Some((it.stage, it.claims.iter().find(is_meant)?.action))))
     }
 
-    /// Whether one of these `ranks` has finished changing `what` at `since` or later. `None` if that may have been dropped.
-    pub(super) fn has_ended(
+    /// Whether one of these `ranks` still has a claim that `is_wanted`, from `since` on or under way.
+    pub(super) fn has_claim(
         &self,
         ranks: impl Fn(u32) -> bool,
-        what: &Claim,
         since: Tick,
-    ) -> Result<Option<bool>> {
-        self.has_entry(ranks, since, |entry| {
-            entry.stage == Stage::Ended
-                && entry.overlapping(std::slice::from_ref(what), since).any(Claim::is_exact)
-        })
-    }
-
-    /// Where in `what` these `ranks` have ended changes since then, as far as their entries have been kept.
-    pub(super) fn ended_in(
-        &self,
-        ranks: impl Fn(u32) -> bool,
-        what: &Claim,
-        since: Tick,
-    ) -> Result<Vec<Range<u64>>> {
-        let mut ranges = Vec::new();
-        self.has_entry(ranks, since, |entry| {
-            let claims = entry.overlapping(std::slice::from_ref(what), since);
-            ranges.extend(
-                claims.filter(|it| entry.stage == Stage::Ended && it.is_exact()).map(|it| it.range.clone()),
-            );
-            false
-        })?;
-        Ok(ranges)
-    }
-
-    /// Whether another rank or a child may have changed `file` since then, other than by appending.
-    pub(super) fn has_another_rewritten(&self, file: Key, since: Tick) -> Result<bool> {
-        let what = [Claim::whole(file, Action::Write)];
-        let rewrites = |entry: &Entry| {
-            entry.overlapping(&what, since).any(|it| it.is_exact() && it.action == Action::Write)
-        };
-        Ok(self.has_entry(|rank| rank != self.rank, since, rewrites)? == Some(true))
+        is_wanted: impl Fn(Stage, &Claim) -> bool,
+    ) -> Result<bool> {
+        let any = [Claim::whole(EVERYTHING, Action::Write)];
+        let has = |entry: &Entry| entry.overlapping(&any, since).any(|it| is_wanted(entry.stage, it));
+        Ok(self.has_entry(ranks, since, has)? == Some(true))
     }
 
     /// Whether one of these `ranks` has an entry that `is_wanted`, as its latest or from `since` on. `None` if that may have been dropped.
@@ -594,12 +566,12 @@ impl Log {
         &self,
         ranks: impl Fn(u32) -> bool,
         since: Tick,
-        mut is_wanted: impl FnMut(&Entry) -> bool,
+        is_wanted: impl Fn(&Entry) -> bool,
     ) -> Result<Option<bool>> {
         let mut has_all = true;
         for (rank, parts) in self.parts()?.into_iter().filter(|it| ranks(it.0)) {
             let (entries, is_all) = self.entries_left(rank, &parts, since)?;
-            if entries.iter().any(&mut is_wanted) {
+            if entries.iter().any(&is_wanted) {
                 return Ok(Some(true));
             }
             has_all &= is_all;

@@ -20,7 +20,7 @@ mod in_flight;
 mod reads;
 
 pub use helpers::{end_helpers_change, note_helpers_change};
-pub use in_flight::{Doomed, MOST_SOUGHT};
+pub use in_flight::{Doomed, MOST_SOUGHT, note_company};
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};

@@ -958,15 +958,4 @@ mod tests {
             |made| Run { position: at(2, 2), made_here: [made, 0], ..Run::default() }.was_made_here();
         assert_eq!([at(2, 1), at(2, 2), at(2, 3), at(50, 1)].map(is_made), [false, true, true, false]);
     }
-
-    /// Another rank writes `ab`, a late `####` lands, and that rank goes on with `cd`.
-    #[test]
-    #[should_panic(expected = "the late write is overlooked")]
-    fn known_issue_a_late_write_that_lands_between_two_adjoining_writes_of_another_rank_is_noticed() {
-        use crate::late::effects::{Effect, State};
-        let (mut written, bytes) = (Written::default(), |text: &str| State::Bytes(0, text.into()));
-        [0..2, 2..4].into_iter().for_each(|range| written.note(range));
-        let shows = Effect::new(bytes("####"), false).may_show_within(&written.unpublished, &bytes("##cd"));
-        assert!(shows, "the late write is overlooked");
-    }
 }

@@ -6,7 +6,6 @@ use regrow_undo::fence::Sign;
 use rustix::fs::{AtFlags, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
@@ -135,7 +134,7 @@ impl Effect {
     }
 
     /// For each part of the call that may land by itself, how it would show in a file that is as `found`, if at all.
-    pub fn signs(&self, found: &State) -> Vec<Option<Sign>> {
+    pub fn signs(&self, found: &State) -> Vec<Sign> {
         match (&self.late, found) {
             (State::Bytes(start, late), State::Bytes(_, found)) => {
                 let sign = |first| {
@@ -143,29 +142,13 @@ impl Effect {
                         .find(|&at| found.get(at) != Some(&late[at]))?;
                     Some(Sign::Byte(start + at as u64, late[at]))
                 };
-                (0..late.len()).step_by(BLOCK).map(sign).collect()
+                (0..late.len()).step_by(BLOCK).filter_map(sign).collect()
             }
             (&State::Length(len), _) => {
-                vec![Some(Sign::Length(len)), self.witness.map(|at| Sign::Byte(at, 0))]
+                [Sign::Length(len)].into_iter().chain(self.witness.map(|at| Sign::Byte(at, 0))).collect()
             }
             _ => Vec::new(),
         }
-    }
-
-    /// Whether a write may have come last somewhere in the `changed` ranges. Between two of their edges, the same change came last.
-    pub fn may_show_within(&self, changed: &[Range<u64>], found: &State) -> bool {
-        let (State::Bytes(first, late), State::Bytes(_, found)) = (&self.late, found) else { return false };
-        let place = |at: u64| at.saturating_sub(*first).min(late.len() as u64) as usize;
-        // How many more ranges begin than end at each edge.
-        let mut edges = BTreeMap::<usize, isize>::new();
-        for (at, step) in changed.iter().flat_map(|it| [(it.start, 1), (it.end, -1)]) {
-            *edges.entry(place(at)).or_default() += step;
-        }
-        let mut depth = 0;
-        edges.iter().zip(edges.keys().skip(1)).any(|((&start, step), &end)| {
-            depth += step;
-            depth > 0 && found.get(start..end) == Some(&late[start..end])
-        })
     }
 
     /// Whether `found` has other bytes than the rank has left.
@@ -224,18 +207,6 @@ mod tests {
     }
 
     #[test]
-    fn a_late_write_may_show_in_any_piece_that_other_ranks_have_written() {
-        let shows =
-            |changed: &[_], found| Effect::new(bytes("####"), false).may_show_within(changed, &bytes(found));
-        assert!(shows(&[0..9, 2..4], "ab##") && shows(&[2..3, 5..6], "###b"));
-        assert!(
-            !shows(&[0..9, 2..4], "a#c#")
-                && !shows(&[2..3, 5..6], "a##b")
-                && !shows(&[2..3, 4..u64::MAX], "a#")
-        );
-    }
-
-    #[test]
     fn a_replay_from_before_the_late_write_has_not_overtaken_it() {
         let (mut effect, emptied) = (Effect::new(bytes("old"), false), Claim::whole(1, Action::Write));
         effect.follow_change(&[&emptied], &Claim { range: 2..5, ..emptied.clone() });
@@ -249,9 +220,9 @@ mod tests {
         let mut effect = Effect::new(State::Length(2), false);
         effect.follow_write(0, b"ab\0d");
         effect.follow_write(4, b"ef");
-        assert_eq!(effect.signs(&State::Length(6)), [Some(Sign::Length(2)), Some(Sign::Byte(3, 0))]);
+        assert_eq!(effect.signs(&State::Length(6)), [Sign::Length(2), Sign::Byte(3, 0)]);
         effect.follow_write(3, b"\0g");
-        assert_eq!(effect.signs(&State::Length(6))[1], Some(Sign::Byte(4, 0)));
+        assert_eq!(effect.signs(&State::Length(6))[1], Sign::Byte(4, 0));
     }
 
     #[test]

@@ -8,13 +8,16 @@
 //! The rank's successors look at that file before they change the same part, before each capture and as they end, until its
 //! process has provably stopped (`fate`), or the user deletes the record. A write that has landed over later ones is undone if
 //! nobody has read the file since. Any other harm halts the job. One that could still be done when the rank ends is left to `ending`.
+//! Other ranks do not look, so their changes are left to `company`.
 
 mod appends;
+mod company;
 mod deleted;
 mod ending;
 mod fate;
 
 pub use appends::MOST_SOUGHT;
+pub use company::note_company;
 pub use deleted::Doomed;
 
 use super::effects::{Effect, State};
@@ -30,7 +33,7 @@ use regrow_sys::limits::lift_limits;
 use regrow_sys::paths::{join, parent, show};
 use regrow_sys::process::sleep;
 use regrow_sys::{Role, borrow, doubt};
-use regrow_undo::fence::doubt_about_past;
+use regrow_undo::fence::{doubt_about_future, doubt_about_past};
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
 use rustix::io::Result;
@@ -48,8 +51,8 @@ struct Record {
     at: Location,
     claim: Claim,
     state: State,
-    /// The directory of the claims of the leg in which it was found, and the time there.
-    found: (Vec<u8>, Tick),
+    /// The leg in which it was found, and the time there.
+    found: (u32, Tick),
     /// When a resume found it, which knows nothing of it but its claim.
     resumed: Option<Duration>,
 }
@@ -70,6 +73,10 @@ pub struct Watch {
 
 fn job() -> Vec<u8> {
     parent(&Role::Rank.board().undo()).into()
+}
+
+fn claims_of_leg(leg: u32) -> Vec<u8> {
+    join(&job(), if leg == 0 { "claims".into() } else { format!("legs/{leg}/claims") }.as_bytes())
 }
 
 fn directory() -> Log {
@@ -140,16 +147,13 @@ impl Watch {
         }
     }
 
-    fn since(&self, log: &Log) -> Tick {
-        if self.record.found.0 == log.directory { self.record.found.1 } else { 0 }
-    }
-
     fn fate(&self, log: &mut Log) -> Result<Fate> {
         let Record { by, at, claim, found, resumed, .. } = &self.record;
         let is_this = |(incarnation, late): &(u32, Vec<Claim>)| {
             *incarnation == by.incarnation && late.iter().any(|it| it.overlaps(claim))
         };
-        let is_listed_here = found.0 == log.directory && resumed.is_none() && is_of(log.rank, &self.name);
+        let is_listed_here =
+            found.0 == Role::Rank.board().leg() && resumed.is_none() && is_of(log.rank, &self.name);
         if is_listed_here && frames(&mut read_list(log)?).iter().any(is_this) {
             return Ok(Fate::Landed);
         }
@@ -160,12 +164,27 @@ impl Watch {
         match by.fate(at.host.is_some(), *resumed)? {
             Fate::Unheard => is_dismissed().map(|it| if it { Fate::Gone } else { Fate::Unheard }),
             // It may have landed before the reboot, and only the user can rule that out.
-            Fate::Gone if self.record.state == State::Opaque => {
+            Fate::Gone if self.eludes_looks(log)? => {
                 let is_harmless = is_dismissed()? || by.was_gone_by(resumed.unwrap_or_default())?;
                 Ok(if is_harmless { Fate::Gone } else { Fate::Returned })
             }
             fate => Ok(fate),
         }
+    }
+
+    /// Whether it can have done harm that its file does not show.
+    fn eludes_looks(&self, log: &Log) -> Result<bool> {
+        let Record { at, state, .. } = &self.record;
+        if !self.can_be_fenced() || at.host.is_some() {
+            return Ok(*state == State::Opaque);
+        }
+        let is_spoilt = self.appended.as_ref().is_some_and(Tally::is_spoilt);
+        Ok(is_spoilt || at.find(Duration::ZERO).is_none() || self.is_met(log)?)
+    }
+
+    fn doubt(&self, fate: Fate) {
+        let words = if fate == Fate::Unheard { doubt_about_future } else { doubt_about_past };
+        doubt::note(&words(&self.story()));
     }
 
     fn story(&self) -> String {
@@ -228,14 +247,14 @@ impl Session<'_> {
             return false;
         }
         self.files.remade.is_due = false;
-        let found = (self.files.claims.directory.clone(), since.unwrap_or_else(|| self.new_tick()));
+        let found = (Role::Rank.board().leg(), since.unwrap_or_else(|| self.new_tick()));
         for by in senders {
             self.watch(Record {
                 by,
                 at: at.clone(),
                 claim: claim.clone(),
                 state: state.clone(),
-                found: found.clone(),
+                found,
                 resumed: None,
             });
         }
@@ -247,8 +266,7 @@ impl Session<'_> {
         let mut leg = Log::new((self.files.claims.rank, 0));
         let mut unended = Vec::new();
         for earlier in (0..Role::Rank.board().leg().max(1)).rev() {
-            let name = if earlier == 0 { "claims".into() } else { format!("legs/{earlier}/claims") };
-            leg.directory = join(&job(), name.as_bytes());
+            leg.directory = claims_of_leg(earlier);
             unended.extend(self.in_job_directory(|_| leg.unended(u32::MAX)));
             unended.extend(self.in_job_directory(|_| leg.unended_of_helpers()));
             // It has then taken up those of the legs before.
@@ -277,7 +295,7 @@ impl Session<'_> {
                     at,
                     claim,
                     state: State::Opaque,
-                    found: Default::default(),
+                    found: (Role::Rank.board().leg(), 0),
                     resumed: Some(undone),
                 });
             }
@@ -346,7 +364,10 @@ impl Session<'_> {
         }
         let _lifted = lift_limits();
         for mut watch in std::mem::take(&mut self.files.remade.in_flight) {
-            if !is_ending && watch.is_over || self.review(&mut watch, is_ending) {
+            if !is_ending && watch.is_over
+                || self.review(&mut watch, is_ending)
+                || self.in_job_directory(|log| watch.is_getting_company(log))
+            {
                 self.files.remade.in_flight.push(watch);
             } else {
                 let _ = rustix::fs::unlink(directory().path(watch.name.as_bytes()));
@@ -364,6 +385,9 @@ impl Session<'_> {
         if fate == Fate::Returned && !watch.is_over && watch.record.at.host.is_none() {
             sleep(TRAIL);
         }
+        // This reads every rank's claims.
+        watch.has_company |=
+            (is_ending || fate != Fate::Unheard) && self.in_job_directory(|log| watch.is_met(log));
         if watch.appended.is_some() {
             return self.review_append(watch, fate, is_ending);
         }
@@ -384,13 +408,7 @@ impl Session<'_> {
         let (shows, would_harm) = (watch.effect.shows_in(&found), watch.effect.would_harm(&found));
         watch.has_company |=
             would_harm && !watch.effect.is_overtaken() || !shows && watch.effect.is_foreign(&found);
-        // This reads every rank's claims.
-        if shows || is_ending || fate != Fate::Unheard {
-            let claimed = self.in_job_directory(|log| {
-                log.has_ended(|rank| rank != log.rank, &watch.record.claim, watch.since(log))
-            });
-            watch.has_company |= claimed == Some(true);
-        }
+        watch.has_company = watch.has_company || shows && self.in_job_directory(|log| watch.is_met(log));
         if shows && !watch.has_company {
             if file.as_ref().and_then(|file| self.repair(watch, file, &found)).is_none() {
                 self.halt_for_late_call(&watch.path());
@@ -400,9 +418,10 @@ impl Session<'_> {
         // Then the job may have read it, and written over it again.
         let may_be_read = fate == Fate::Landed && would_harm && watch.unread.is_none();
         let is_untold = found == State::Opaque && would_harm && fate == Fate::Returned;
-        let may_show = watch.has_company && (shows || !would_harm) && fate != Fate::Gone;
+        let is_blurred = watch.can_be_fenced() || watch.effect.is_overtaken();
+        let may_show = watch.has_company && (is_blurred || shows || !would_harm) && fate != Fate::Gone;
         if may_be_read || is_untold || may_show && (is_ending || fate != Fate::Unheard) {
-            doubt::note(&doubt_about_past(&watch.story()));
+            watch.doubt(fate);
         } else if is_ending && fate != Fate::Gone {
             self.leave_to_last_rank(watch, fate, &found);
         } else if fate == Fate::Unheard && would_harm && (watch.has_company || !watch.can_be_fenced()) {
@@ -412,8 +431,7 @@ impl Session<'_> {
         }
         watch.unread =
             file.and_then(|file| Some((self.recorder.cut(), last_read_if_shown(file.as_raw_fd())?)));
-        watch.is_over = fate != Fate::Unheard;
-        fate == Fate::Unheard || fate != Fate::Gone && watch.has_company && watch.can_be_fenced()
+        fate == Fate::Unheard
     }
 
     /// Writes the rank's own bytes again, if it is proved that nobody has read the late ones.

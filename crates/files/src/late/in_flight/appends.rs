@@ -40,14 +40,22 @@ impl Tally {
         }
     }
 
+    pub fn is_spoilt(&self) -> bool {
+        self.is_spoilt
+    }
+
     pub fn follow_other_change(&mut self) {
         self.is_spoilt |= self.end > self.start;
     }
 
     /// How the call would show in `file`, if it is proved that it does not now.
     fn sign_in(&self, file: &OwnedFd) -> Option<Sign> {
-        let look = |file: &OwnedFd| Ok((refresh(file)?, copies_in(file.as_fd(), self.start, &self.sought)?));
-        let (len, copies) = with_own(file.as_raw_fd(), OFlags::RDONLY, look).ok()?;
+        // The length vouches for the count, so it is read last. The call may land in between.
+        let look = |file: &OwnedFd| {
+            refresh(file)?;
+            Ok((copies_in(file.as_fd(), self.start, &self.sought)?, refresh(file)?))
+        };
+        let (copies, len) = with_own(file.as_raw_fd(), OFlags::RDONLY, look).ok()?;
         let is_unharmed = self.is_unbroken && len == self.end || copies == self.copies;
         (is_unharmed && !self.is_spoilt).then(|| Sign::OtherCount(self.start, self.sought.clone(), copies))
     }
@@ -60,10 +68,8 @@ impl Session<'_> {
             return true;
         }
         let Some(file) = watch.follow(THOROUGH) else { return self.review_missing(watch, fate, is_ending) };
-        let is_rewritten =
-            self.in_job_directory(|log| log.has_another_rewritten(watch.record.claim.key, watch.since(log)));
         let tally = watch.appended.as_mut().expect("it is an append's");
-        is_rewritten.then(|| tally.follow_other_change());
+        watch.has_company.then(|| tally.follow_other_change());
         match tally.sign_in(&file) {
             None if tally.is_spoilt && fate == Fate::Gone => {}
             None if fate == Fate::Landed => self.halt_for_late_call(&watch.path()),

@@ -6,9 +6,8 @@ use crate::late::BRIEF;
 use crate::late::effects::State;
 use crate::location::THOROUGH;
 use crate::session::Session;
-use regrow_sys::doubt;
 use regrow_sys::paths::join;
-use regrow_undo::fence::{NOTES, Note, Sign, doubt_about_future, doubt_about_past};
+use regrow_undo::fence::{NOTES, Note, Sign};
 use regrow_undo::identity::FileId;
 use regrow_undo::printed::Printed;
 use rustix::fs::OFlags;
@@ -33,28 +32,11 @@ impl Session<'_> {
 
     /// The call does not show in its file, which is as `found`.
     pub(super) fn leave_to_last_rank(&mut self, watch: &Watch, fate: Fate, found: &State) {
-        let (record, signs) = (&watch.record, watch.effect.signs(found));
         let is_a_threat = fate == Fate::Unheard && watch.effect.would_harm(found);
-        // Nobody knows what other ranks have left there, so only what differs from the call is sure to be theirs.
-        // This rank may have written over the part that showed the call, and left the rest.
-        let is_blurred = matches!(record.state, State::Length(_)) || watch.effect.is_overtaken();
-        let may_show =
-            watch.has_company && (is_blurred || signs.contains(&None) || self.may_show_in_part(watch, found));
-        let can_be_fenced = *found != State::Opaque && self.can_fence(watch);
-        if is_a_threat && (may_show || !can_be_fenced) {
-            return doubt::note(&doubt_about_future(&watch.story()));
-        } else if may_show {
-            return doubt::note(&doubt_about_past(&watch.story()));
+        if is_a_threat && (*found == State::Opaque || !self.can_fence(watch)) {
+            return watch.doubt(fate);
         }
-        self.leave_note(watch, signs.into_iter().flatten().filter(|_| is_a_threat).collect());
-    }
-
-    /// Another rank may have written over a part of what the call had put back.
-    fn may_show_in_part(&mut self, watch: &Watch, found: &State) -> bool {
-        let changed = self.in_job_directory(|log| {
-            log.ended_in(|rank| !is_of(rank, &watch.name), &watch.record.claim, watch.since(log))
-        });
-        watch.effect.may_show_within(&changed, found)
+        self.leave_note(watch, if is_a_threat { watch.effect.signs(found) } else { Vec::new() });
     }
 
     fn may_have_read(&self, Watch { record, .. }: &Watch) -> bool {
@@ -84,38 +66,29 @@ impl Session<'_> {
     /// The rank that a call was of may end before this one changes or reads the same bytes.
     pub(super) fn review_calls_of_others(&mut self) {
         for mut watch in self.in_job_directory(|log| records(|name| !is_of(log.rank, name))) {
-            let (fate, has_changed) = self.in_job_directory(|log| {
-                let has_changed =
-                    log.has_ended(|rank| rank == log.rank, &watch.record.claim, watch.since(log))?;
-                Ok((watch.fate(log)?, has_changed == Some(true)))
-            });
-            let has_read = self.may_have_read(&watch);
-            if fate == Fate::Gone || !has_changed && !has_read {
+            let (fate, has_changed) = self.in_job_directory(|log| Ok((watch.fate(log)?, watch.is_met(log)?)));
+            if fate == Fate::Gone || !has_changed && !self.may_have_read(&watch) {
                 continue;
             }
             // What the rank of an append has counted shows whether that has landed, whoever else has appended.
             let is_append = watch.appended.take().is_some();
-            watch.has_company = has_changed && !is_append;
+            watch.has_company = has_changed;
             let Some(file) = watch.follow(THOROUGH) else {
                 self.review_missing(&mut watch, fate, true);
                 continue;
             };
-            if is_append {
-                continue;
-            }
-            let found = has_changed.then(|| watch.effect.look(file.as_fd()).unwrap_or(State::Opaque));
-            match found {
-                Some(State::Opaque) if fate == Fate::Unheard => {
-                    doubt::note(&doubt_about_future(&watch.story()))
-                }
-                Some(State::Opaque) => doubt::note(&doubt_about_past(&watch.story())),
-                Some(found) if fate == Fate::Unheard && watch.effect.would_harm(&found) => {
-                    self.leave_to_last_rank(&watch, fate, &found)
-                }
-                Some(found) if self.may_show_in_part(&watch, &found) => {
-                    doubt::note(&doubt_about_past(&watch.story()))
-                }
-                _ => self.leave_note(&watch, Vec::new()),
+            // Only a change of name leaves nothing that a look could miss.
+            let is_cleared = || {
+                matches!(watch.record.state, State::Name(..))
+                    && watch
+                        .effect
+                        .look(file.as_fd())
+                        .is_ok_and(|it| fate != Fate::Unheard || !watch.effect.would_harm(&it))
+            };
+            if has_changed && !is_cleared() {
+                watch.doubt(fate);
+            } else if !is_append {
+                self.leave_note(&watch, Vec::new());
             }
         }
     }
