@@ -12,7 +12,7 @@ Other tests had failed once each under heavy load. Every failure was traced to i
 | `companions::a_failure_halts_the_job_if_a_trusted_helper_...` | The shell's child had not started the helper by the first capture, so it had the script's name, and was not trusted. The job halted, with other words | The script waits until the helper runs |
 | `tuning::known_issue_messages_that_wait_...` | It passed the bound only by what was under way when the rank throttled its senders, which was too little on a slow machine | The senders' logs fill, which is the documented cause |
 | `faults::outages::a_rank_moves_to_a_spare_...` | It waits out five minutes, and had been run with `REGROW_TEST_PATIENCE=200` | None |
-| `binding::a_second_job_avoids_the_core_...` | Not found. A rank was on a core outside `--cpu-set`, in a run during which the tests' cpuset may have been shrunk | None |
+| `binding::a_second_job_avoids_the_core_...` | A rank was on a core outside `--cpu-set`. The tests' cpuset was shrunk during that run, which is the likely cause. It was not reproduced | None |
 
 ## The peak that seemed to be forgotten
 
@@ -40,6 +40,13 @@ These are seconds for 100 rounds, by turns, on a part of a busy computer, beside
 | | 20, 5, 10 | 5.0, 4.3, 6.1 | | 4.4, 5.0, 6.4 |
 
 So the guess holds only within one group. The tests run with autogroups, and a scheduler gives jobs cores of their own. Neither change was kept.
+
+## Other limits
+
+Six tests demand an event within 8 to 60 s, and some had come near that. To wait for 600 s would let a product pass that takes minutes.
+They keep their limits, but the time for which the job's threads waited for a core, by `schedstat`, is added. On an idle machine that is next to nothing.
+
+A gray store is well again once it syncs 4 MiB in 250 ms, four times in a row. Its test thus timed the real disk, and now has the store in memory.
 
 ## The watchdog
 

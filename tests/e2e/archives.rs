@@ -335,7 +335,7 @@ fn a_launcher_that_ends_keeps_the_records_of_a_resume_that_has_yet_to_begin() {
     fs::create_dir_all(job.path("job/undo/1000000")).unwrap();
     let lock = File::create(job.path("job/resume.lock")).unwrap();
     rustix::fs::fcntl_lock(&lock, rustix::fs::FlockOperation::LockExclusive).unwrap();
-    job.tell("stop").comes_within(60, |job| job.has_ended());
+    job.tell("stop").comes_promptly(60, |job| job.has_ended());
     assert!(job.has_ended() || job.path("job/farewells").exists(), "the job has not finished");
     let oldest = fs::read_to_string(job.path("job/undo/oldest")).unwrap_or_default();
     assert!(oldest != u64::MAX.to_string(), "the records that the resume needs are gone");
@@ -503,7 +503,7 @@ fn a_job_that_stands_still_for_its_directory_says_so_on_the_console() {
     job.wait("it to stand still", |job| {
         read(job, "renamed/logs/m0.log").contains("the job directory is not at").then_some(())
     });
-    let has_said = job.comes_within(8, |job| read(job, "console.err")[before..].contains("directory"));
+    let has_said = job.comes_promptly(8, |job| read(job, "console.err")[before..].contains("directory"));
     shell(&job, "mv -T renamed job");
     job.cut_all_power();
     assert!(has_said, "it stood still without a word");

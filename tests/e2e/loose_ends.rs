@@ -127,7 +127,7 @@ fn a_lingering_helper_does_not_stand_still_once_another_job_has_taken_the_direct
     let before = listing(&job);
     job.tell("more");
     let goes_on =
-        job.comes_within(30, |job| std::fs::read(job.path("packed")).unwrap() == b"first\nsecond\n");
+        job.comes_promptly(30, |job| std::fs::read(job.path("packed")).unwrap() == b"first\nsecond\n");
     let after = listing(&job);
     std::fs::remove_dir_all(job.path("job")).unwrap();
     std::fs::rename(job.path("moved"), job.path("job")).unwrap();

@@ -284,7 +284,7 @@ fn a_program_starts_beside_a_python_that_reads_its_output() {
 fn a_python_that_is_paused_in_the_background_does_not_hold_up_the_program() {
     let program = Program::new("unrepeated_lines.c", "none").through("paused_python.sh");
     let mut job = Job::run("-n 1", &program);
-    let has_started = job.wait_for_line("paused").comes_within(20, |job| job.path("ready").exists());
+    let has_started = job.wait_for_line("paused").comes_promptly(20, |job| job.path("ready").exists());
     assert!(has_started, "the program waits for a Python that is paused");
 }
 

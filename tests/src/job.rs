@@ -331,6 +331,21 @@ impl Job {
         true
     }
 
+    /// The same, for what must happen. The time for which the job's processes have waited for cores does not count against it.
+    pub fn comes_promptly(&mut self, seconds: u64, mut condition: impl FnMut(&mut Job) -> bool) -> bool {
+        let starved =
+            |job: &Job| job.workspace.processes().iter().map(|it| it.starved_time()).sum::<Duration>();
+        let (began, before) = (Instant::now(), starved(self));
+        let (limit, mut allowance) = (Duration::from_secs(seconds), Duration::ZERO);
+        while !self.comes_within(1, &mut condition) {
+            allowance = allowance.max(starved(self).saturating_sub(before)).min(patience());
+            if began.elapsed() > limit + allowance {
+                return false;
+            }
+        }
+        true
+    }
+
     /// One `regrow status`, which may fail while the job starts. Every look checks survivors' pids.
     pub(crate) fn look(&mut self) -> Option<Status> {
         let output = output_of(&mut self.workspace.regrow("status job --json"));

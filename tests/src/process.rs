@@ -48,6 +48,16 @@ impl Process {
         Duration::from_millis(10 * stat(self.pid).map_or(0, ticks))
     }
 
+    /// For how long its threads have been ready to run, and have had no core.
+    pub fn starved_time(self) -> Duration {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        let starved = |thread: fs::DirEntry| {
+            let times = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+            times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+        };
+        threads.filter_map(starved).sum()
+    }
+
     /// One of its files under `/proc`, or nothing once it has gone.
     pub fn read(self, file: &str) -> String {
         String::from_utf8_lossy(&fs::read(format!("/proc/{}/{file}", self.pid)).unwrap_or_default()).into()

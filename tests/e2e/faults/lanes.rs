@@ -405,7 +405,7 @@ fn a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job() {
     cluster.wait_for_lanes(0, 1, NONE);
     cluster.tell("go").wait_for_line("waiting").tell("scribble").wait_for_line("scribbled");
     cluster.kill_rank(0).tell("enough");
-    assert!(cluster.comes_within(12, Job::has_ended), "the job hangs");
+    assert!(cluster.comes_promptly(12, Job::has_ended), "the job hangs");
     cluster.finish().assert_passed();
 }
 

@@ -306,7 +306,7 @@ fn a_successor_that_is_captured_first_does_not_wait_for_that_mount_in_silence() 
     let dead = "mount -n -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 dead shared 3<>/dev/fuse";
     ["m1", "m2", "m3"].iter().for_each(|name| _ = cluster.shell_on(name, dead));
     let warns = |job: &mut Job| job.has_warned_of("will try for up to five minutes");
-    assert!(cluster.crash(&["m0"]).comes_within(60, warns), "the successor waits in silence");
+    assert!(cluster.crash(&["m0"]).comes_promptly(60, warns), "the successor waits in silence");
 }
 
 /// A known issue. The mount might yet deliver the write, after a successor has gone further.
