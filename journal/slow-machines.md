@@ -51,4 +51,5 @@ A gray store is well again once it syncs 4 MiB in 250 ms, four times in a row. I
 ## The watchdog
 
 A longer limit for every wait would find each hang later, and would still be a limit on speed. Counting any output as progress would miss a livelock that prints.
-So only `done N%` counts, only if N has risen, and only in the wait for the job's end. A job that stands still or circles for 600 s fails as before.
+So in the wait for a job's end only `done N%` counts, and only if N has risen. The wait for lanes, which took 230 s with short messages under load, likewise has eight steps.
+A job that stands still or circles for 600 s fails as before.

@@ -143,7 +143,7 @@ class Scheduler:
         elif counts.skipped and not counts.passed:
             verdict, shown = "skipped", [line for line in lines if "skipped" in line or "... ignored" in line][:1]
         else:
-            verdict, shown = "ok", []
+            verdict, shown = "ok", [line for line in lines if line.startswith("waited ")]
         minutes, seconds = divmod(int(time.monotonic() - self.began), 60)
         print(f"{minutes:2}:{seconds:02} {verdict:8} {result.cost.seconds:6.1f} s  {result.task}")
         print("".join(f"    {line[:2000]}\n" for line in shown), end="")

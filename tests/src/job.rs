@@ -266,14 +266,24 @@ impl Job {
         outcome
     }
 
-    /// Each tenth of a program's work that it reports is an event to wait for. There are only ten, so a livelock gains no time.
     fn wait_for_end(&mut self, mut exit: impl FnMut(&mut Job) -> Option<ExitStatus>) -> ExitStatus {
         let mut progress = Progress::of(self.path("console.out"));
+        self.wait_by_steps("the job to end", |job| exit(job).ok_or_else(|| progress.percent().into()))
+    }
+
+    /// For what takes much work. An attempt in vain says how far that has come, and each new height is an event to wait for.
+    /// There must be few of those, so that a livelock gains no time.
+    pub(crate) fn wait_by_steps<T>(
+        &mut self,
+        what: &str,
+        mut attempt: impl FnMut(&mut Job) -> Result<T, u64>,
+    ) -> T {
+        let mut highest = 0;
         loop {
-            let before = progress.percent();
-            let event = |job: &mut Job| exit(job).map(Some).or((progress.percent() > before).then_some(None));
-            if let Some(exit) = self.wait("the job to end", event) {
-                return exit;
+            let is_news = |outcome: &Result<T, u64>| !matches!(outcome, Err(height) if *height <= highest);
+            match self.wait(what, |job| Some(attempt(job)).filter(is_news)) {
+                Ok(found) => return found,
+                Err(height) => highest = height,
             }
         }
     }

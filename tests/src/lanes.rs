@@ -50,15 +50,23 @@ impl Job {
     }
 
     /// Waits until `count` lanes that are not among `old` have brought messages to the rank's machine, or from the rank
-    /// to its neighbours. Gives all the lanes that it has then.
+    /// to its neighbours. Gives all the lanes that it has then. Short messages take long to fill them, so each eighth is a step.
     pub fn wait_for_lanes(&mut self, rank: usize, count: usize, old: &BTreeSet<u64>) -> BTreeSet<u64> {
         let (process, is_over_verbs) = (self.process_of(rank), self.status().is_over_verbs());
-        self.wait(&format!("rank {rank} to use {count} new lanes"), |job| {
+        self.wait_by_steps(&format!("rank {rank} to use {count} new lanes"), |job| {
             let lanes = process.lanes();
             let is_new = |inode| !(old.contains(inode) || is_over_verbs && process.sends_by_window(*inode));
-            let used = lanes.iter().filter(|&(inode, &bytes)| bytes >= USED && is_new(inode));
-            let is_ready = used.count() >= count && (!is_over_verbs || job.look()?.lanes_by_network().1 == 0);
-            is_ready.then(|| lanes.into_keys().collect())
+            let new = lanes.iter().filter(|(inode, _)| is_new(inode));
+            let mut sizes = Vec::from_iter(new.map(|(_, &bytes)| bytes.min(USED)));
+            sizes.sort_unstable();
+            let used: u64 = sizes.iter().rev().take(count).sum();
+            let is_ready = used == count as u64 * USED
+                && (!is_over_verbs || job.look().is_some_and(|it| it.lanes_by_network().1 == 0));
+            if is_ready {
+                Ok(lanes.into_keys().collect())
+            } else {
+                Err(8 * used / (count as u64 * USED).max(1))
+            }
         })
     }
 
