@@ -41,4 +41,7 @@ The unchanged length vouched for that count, and the fence then expected two. Th
 
 ## Tests
 
-The four tests in `leases::` with `another_rank` in their names each ended with code 0 and a wrong file before.
+The four tests in `leases::` with `another_rank` in their names each ended with code 0 before. `regrow-file-sim 0 200 --overwrites 1 --only freeze` gave 2,919 right runs with one fault, 806 doubts, 151 halts and no wrong one.
+An independent test made 22 late writes over another rank's bytes, by several kinds of call, and all ended with 1.
+
+No test runs for the 20 minutes after which claims are dropped. With `FULL` in `claims.rs` set to zero, the test of a reboot passes, and without the mark it then ends with code 0 and a wrong file.
