@@ -7,7 +7,7 @@ Other tests had failed once each under heavy load. Every failure was traced to i
 
 | Test | Cause | Change |
 |---|---|---|
-| `promises::orphans::two_neighbours_killed_together` | No hang. It had recovered in 2.1 s, and was past 90% of its 1,500 rounds when the wait for its end ran out | The queue books a core for every four ranks, and each tenth that a program reports is an event to wait for |
+| `promises::orphans::two_neighbours_killed_together` | No hang. It had recovered in 2.1 s, and was past 90% of its 1,500 rounds when the wait for its end ran out | The queue books a core for every four ranks of a job with ten or more, and each tenth that a program reports is an event to wait for |
 | `memory::budget::logs_leave_room_for_a_field_...` | The test was wrong, as below | Replaced |
 | `companions::a_failure_halts_the_job_if_a_trusted_helper_...` | The shell's child had not started the helper by the first capture, so it had the script's name, and was not trusted. The job halted, with other words | The script waits until the helper runs |
 | `tuning::known_issue_messages_that_wait_...` | It passed the bound only by what was under way when the rank throttled its senders, which was too little on a slow machine | The senders' logs fill, which is the documented cause |
@@ -44,7 +44,8 @@ So the guess holds only within one group. The tests run with autogroups, and a s
 ## Other limits
 
 Six tests demand an event within 8 to 60 s, and some had come near that. To wait for 600 s would let a product pass that takes minutes.
-They keep their limits, but the time for which the job's threads waited for a core, by `schedstat`, is added. On an idle machine that is next to nothing.
+They keep their limits, but the time for which the job's most starved process waited for a core, by `schedstat`, is added. On an idle machine that is next to nothing.
+The first version added that of all threads. An independent check found that this could outrun the clock.
 
 A gray store is well again once it syncs 4 MiB in 250 ms, four times in a row. Its test thus timed the real disk, and now has the store in memory.
 

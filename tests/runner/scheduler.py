@@ -18,8 +18,8 @@ from .task import Cost, Task, start
 # A job that mostly waits still needs a core promptly when it wakes.
 LEAST_CORES = 0.5
 # Nor do ranks that wait for each other keep cores busy, least of all when they are starved. So many count as one core.
-# Ranks beyond the most do not count: such jobs test limits, and are mostly idle.
-RANKS_PER_CORE, MOST_RANKS = 4, 32
+# That matters only in wide jobs. Those beyond the most test limits, and are mostly idle.
+RANKS_PER_CORE, WIDE_RANKS, MOST_RANKS = 4, 10, 32
 # With less free disk than this, tests run one at a time.
 DISK_RESERVE = 3 * GB
 # What the directories of failed tests may hold in all.
@@ -56,7 +56,8 @@ def reason_in(output: str) -> list[str]:
 
 def cores_for_ranks_in(output: str) -> float:
     """An end-to-end test prints each command that starts a job."""
-    return min(MOST_RANKS, max(map(int, re.findall(r'"-n" "(\d+)"', output)), default=0)) / RANKS_PER_CORE
+    ranks = max(map(int, re.findall(r'"-n" "(\d+)"', output)), default=0)
+    return min(ranks, MOST_RANKS) / RANKS_PER_CORE if ranks >= WIDE_RANKS else 0
 
 
 class Scheduler:

@@ -341,15 +341,16 @@ impl Job {
         true
     }
 
-    /// The same, for what must happen. The time for which the job's processes have waited for cores does not count against it.
+    /// The same, for what must happen. The time for which the job's most starved process has waited for a core does not count.
     pub fn comes_promptly(&mut self, seconds: u64, mut condition: impl FnMut(&mut Job) -> bool) -> bool {
+        let before = self.workspace.processes().into_iter().map(|it| (it, it.starved_time()));
+        let (before, began) = (BTreeMap::from_iter(before), Instant::now());
         let starved =
-            |job: &Job| job.workspace.processes().iter().map(|it| it.starved_time()).sum::<Duration>();
-        let (began, before) = (Instant::now(), starved(self));
-        let (limit, mut allowance) = (Duration::from_secs(seconds), Duration::ZERO);
+            |it: Process| it.starved_time().saturating_sub(before.get(&it).copied().unwrap_or_default());
+        let mut allowance = Duration::ZERO;
         while !self.comes_within(1, &mut condition) {
-            allowance = allowance.max(starved(self).saturating_sub(before)).min(patience());
-            if began.elapsed() > limit + allowance {
+            allowance = self.workspace.processes().into_iter().map(starved).fold(allowance, Duration::max);
+            if began.elapsed() > Duration::from_secs(seconds) + allowance.min(patience()) {
                 return false;
             }
         }

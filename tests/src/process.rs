@@ -48,14 +48,9 @@ impl Process {
         Duration::from_millis(10 * stat(self.pid).map_or(0, ticks))
     }
 
-    /// For how long its threads have been ready to run, and have had no core.
+    /// For how long its main thread has been ready to run, and has had no core.
     pub fn starved_time(self) -> Duration {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
-        let starved = |thread: fs::DirEntry| {
-            let times = fs::read_to_string(thread.path().join("schedstat")).ok()?;
-            times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
-        };
-        threads.filter_map(starved).sum()
+        Duration::from_nanos(self.read("schedstat").split(' ').nth(1).map_or(0, |it| it.parse().unwrap()))
     }
 
     /// One of its files under `/proc`, or nothing once it has gone.
