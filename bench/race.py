@@ -17,7 +17,7 @@ from workloads import ROOT
 INTERVALS = 3.5
 # With Regrow's own settings the yardstick fills its log, which brings a checkpoint about this often, in seconds.
 DEFAULTS_INTERVAL = 20
-MOST_TOUCHED, TOUCHERS = 96 << 30, 16
+MOST_TOUCHED, TOUCHERS = 128 << 30, 16
 
 
 def add_options(parser):
@@ -41,7 +41,7 @@ def get_ready(options):
 def touch_memory():
     """A virtual machine's host backs each page on its first use, which would slow whichever contender came first."""
     available = next(line for line in Path("/proc/meminfo").read_text().splitlines() if "MemAvailable" in line)
-    share = min(MOST_TOUCHED, int(available.split()[1]) * 1024 * 4 // 5) // TOUCHERS
+    share = min(MOST_TOUCHED, int(available.split()[1]) * 1024 * 19 // 20) // TOUCHERS
     # Each holds its share until all have theirs, or it would be given the pages that another had just freed.
     script = f"import mmap; held = mmap.mmap(-1, {share}, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); print(); input()"
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
