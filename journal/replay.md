@@ -174,9 +174,14 @@ So 5.7 s of steps were replayed in about 4.35, which is 0.76. A step took 160 us
 - **The shared stops look like a feed that runs dry.** A throttled source is let go only when the rank has nothing of it left, or little of anything.
   And a rank takes its whole inbox before it looks at the lanes from the ranks that replay with it.
 
-[A patch](patches/replay-feed.patch) changes both: a source is let go when 256 of its messages are left, and lanes go ahead of a backlog. The second alone gave gaps of 7.64 to 7.90 s, which is no gain.
-With both, two runs with a loss at 6 s had gaps of 7.48 and 7.48 s, against 8.06 in the one run beside them that had a quiet host. That is a replay of about 0.70 in place of 0.80.
-**It is promising, and was left out only because it has had neither enough runs nor the simulator and the fault tests.**
+**So in a replay, a source is let go when 256 of its messages are left.** [A patch](patches/replay-feed.patch) also puts lanes ahead of a backlog. These are the gaps in seconds, by turns on a quiet computer:
+
+| Neither | **Letting go early** | Both | Lanes first, on another day |
+|---|---|---|---|
+| 7.96, 8.00 | **7.46** | 7.44, 7.58 | 7.64 to 7.90, against 7.60 to 7.98 |
+
+That is a replay of about 0.70 in place of 0.79. An earlier trial of both had 7.48 twice, against 8.06. The patch adds nothing, and would be on every message's path, so it is left out.
+The price is memory: the sources that are let go may hold up to about half of the limit on unexpected messages between them, beside those that are far ahead.
 
 ## The rules in full
 

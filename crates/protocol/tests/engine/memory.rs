@@ -35,6 +35,25 @@ fn a_source_stays_throttled_until_half_of_its_backlog_has_been_received() {
 }
 
 #[test]
+fn replay_asks_for_more_of_a_throttled_source_before_it_has_run_out() {
+    let mut first = Solo::plain();
+    first.hear_from([3, 1, 1, 3]);
+    [3, 1, 1, 3].into_iter().for_each(|source| _ = first.receive(from(source)));
+    for (backlog, is_low) in [(4, true), (5, false)] {
+        let mut rank = first.successor();
+        for source in [vec![2; 10], vec![1; backlog], vec![3]].concat() {
+            rank.hear_message(source, &message(UNEXPECTED_LIMIT / 10));
+        }
+        [3, 1, 1].into_iter().for_each(|source| _ = rank.receive(from(source)));
+        let request = rank.post(from(3));
+        assert_eq!(rank.wait(request), Err(Stall::Pending));
+        assert!(rank.times_reported(Report::Throttle(1)) > 0);
+        let reports = [Report::Unthrottle(1), Report::Unthrottle(2)];
+        assert_eq!(reports.map(|it| rank.times_reported(it)), [usize::from(is_low), 0], "{backlog}");
+    }
+}
+
+#[test]
 fn a_capture_takes_what_is_in_the_inbox_so_that_its_senders_may_free_it() {
     let mut rank = Solo::plain();
     rank.hear_from([1; 1000]);

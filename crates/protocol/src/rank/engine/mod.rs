@@ -368,7 +368,12 @@ impl<B: Buffer> Engine<B> {
     fn unthrottle(&mut self, port: &mut impl Port, probe: Option<Pattern>) {
         let mut throttled = std::mem::take(&mut self.throttled);
         let has_room = self.mailbox.unexpected_bytes < self.unexpected_limit / 2;
-        for source in throttled.extract_if(.., |&source| has_room || self.awaits(source, probe)) {
+        // Replay would stand still for a round trip whenever one of the survivors' streams ran dry.
+        let reserve = self.replay.as_ref().map(|_| self.unexpected_limit / 2 / throttled.len());
+        let is_running_low =
+            |source| reserve.is_some_and(|reserve| self.mailbox.is_running_low(source, reserve));
+        let is_wanted = |&source: &Rank| has_room || self.awaits(source, probe) || is_running_low(source);
+        for source in throttled.extract_if(.., is_wanted) {
             port.report(Report::Unthrottle(source));
         }
         self.throttled = throttled;

@@ -11,6 +11,9 @@ use crate::rank::requests::State;
 use crate::rank::{Buffer, Pattern, Request};
 use std::collections::VecDeque;
 
+/// More than these outlast a round trip, and would take long to add up in every wait.
+const FEW_MESSAGES: usize = 256;
+
 /// Why a match cannot be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hitch {
@@ -107,9 +110,18 @@ impl<B: Buffer> Mailbox<B> {
     /// Whether this source's unexpected messages take more than its share of `limit`. Survivors send their logs far ahead,
     /// which is no reason to slow a rank that replays in step with this one.
     pub fn is_far_ahead(&self, source: Rank, limit: usize) -> bool {
+        self.has_more_than(source, limit / self.peers.len())
+    }
+
+    /// Whether this source's unexpected messages are few, and take no more than `reserve`.
+    pub fn is_running_low(&self, source: Rank, reserve: usize) -> bool {
+        let count = self.peers[source as usize].as_ref().map_or(0, |peer| peer.unexpected.len());
+        count <= FEW_MESSAGES && !self.has_more_than(source, reserve)
+    }
+
+    fn has_more_than(&self, source: Rank, bytes: usize) -> bool {
         let mut waiting = self.peers[source as usize].iter().flat_map(|peer| &peer.unexpected);
-        let share = limit / self.peers.len();
-        waiting.try_fold(share, |left, message| left.checked_sub(OVERHEAD + message.payload.len())).is_none()
+        waiting.try_fold(bytes, |left, message| left.checked_sub(OVERHEAD + message.payload.len())).is_none()
     }
 
     pub fn start_replay(&mut self, fates: Fates) {
