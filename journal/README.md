@@ -86,6 +86,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
 | [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
 | [Large logs](large-logs.md) | logs take the free memory, and checkpoints avoid storing them |
+| [Ranks whose checkpoints do not fit in memory](large-ranks.md) | logs come before copies; where a job of 1 GiB ranks loses its time, and the disk's limit |
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
 | [Full stores](full-stores.md) | a machine whose store is full leaves the replica sets, and keeps its ranks |

@@ -26,7 +26,7 @@ So no promise had rested on the disk. Ranks' memory also no longer lies on a dis
 A file of blocks is wholly in memory, or wholly in the store. One that outgrows the pool is written out, and goes on there. An arriving copy is promised the room of its predecessor, so that this is rare.
 
 Beside a disk, the pool comes out of the logs' part. A checkpoint that waits for a disk costs about twice as much, and half the log means twice the checkpoints. So logs give up as much as half of their part if all copies then fit,
-and otherwise only what one interval's messages do not need.
+and otherwise only what [two intervals' messages](large-ranks.md) do not need.
 
 Before the first checkpoint nobody knows how well ranks compress, and a capture that the vaults then refuse stalls the job. So the daemon reads 128 pages of each rank (`node/src/staging/sample.rs`), and adds an eighth.
 

@@ -183,4 +183,4 @@ With `--state 1024 --seconds 60` the host was quiet. Open MPI took 57 s, and **R
 The likely cause is that such ranks' shares [do not all fit in memory](cost-on-full-cores.md#every-target-and-what-stops-it), and that five stores share one disk. That build also had a fault, since mended, by which ranks stopped returning to their cores. The target there is 1.10.
 
 **It was slowness.** At 268f84d9 that row ended with the right answer after 134.9 s, against 62.7: 110 s of steps, 25 s at the start and the exit, and no checkpoint that every survivor had made durable.
-That ratio of 2.15 is worse than the 1.6 to 1.8 that the last release had in other runs, though the two were not run by turns. Where its time went was not measured. With `--state 32` the ratio was 1.04, where that release had 1.8 to 1.9.
+That ratio of 2.15 is worse than the 1.6 to 1.8 that the last release had in other runs, though the two were not run by turns. [Its time went to the one disk](large-ranks.md). With `--state 32` the ratio was 1.04, where that release had 1.8 to 1.9.

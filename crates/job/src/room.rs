@@ -81,6 +81,8 @@ pub struct Pool {
     pub measured: u64,
     /// The logs that would last from one checkpoint to the next.
     pub wanted_by_logs: u64,
+    /// What the logs hold now, in memory or spilled.
+    pub logged: u64,
 }
 
 impl Room {
@@ -195,6 +197,10 @@ impl Room {
 
     /// What the vault may keep in memory. That is what the logs do not want. But a checkpoint that waits for a disk costs about twice as much,
     /// so they give up as much as half of their part, if all copies then fit.
+    ///
+    /// If not, the logs get twice what they want or hold, as far as the store has room for the copies.
+    /// They go on growing while a checkpoint waits for the disk, and would spill to that same disk.
+    /// What they want is not enough to go by, since their rate falls whenever the job is stalled. See journal/large-ranks.md.
     pub fn limit_of_pool(&self) -> u64 {
         let Some(pool) = self.pool else { return 0 };
         if self.is_store_in_memory {
@@ -204,7 +210,11 @@ impl Room {
         let beside =
             |logs: u64| part.saturating_sub(given.unwrap_or(logs.max(self.ranks * BASIC_LOG_BUDGET)));
         let most = beside(pool.wanted_by_logs.min(part / 2));
-        if self.two_generations() <= most { most } else { beside(pool.wanted_by_logs) }
+        if self.two_generations() <= most {
+            return most;
+        }
+        let beyond_store = (pool.held + self.generations()).saturating_sub(self.store.unwrap_or(0));
+        beyond_store.clamp(beside(2 * pool.wanted_by_logs.max(pool.logged)), beside(pool.wanted_by_logs))
     }
 
     /// Whether no copy needs the store, apart from losses.
@@ -495,7 +505,17 @@ mod tests {
         assert_eq!(room(20 * GIB, 1.0).log_pool(), Room { pool: None, ..room(0, 1.0) }.log_pool());
         let partly = Room { state: 384 * MIB, ..room(GIB, 1.0) };
         assert!(!partly.has_pool_for_all() && partly.limit_of_pool() > partly.generation());
-        assert_eq!(partly.log_pool(), GIB);
+        assert_eq!(partly.log_pool(), 2 * GIB);
+    }
+
+    #[test]
+    fn logs_of_a_stalled_job_do_not_spill_for_the_sake_of_copies_that_need_the_disk_anyway() {
+        let pool = Some(Pool { wanted_by_logs: 0, logged: 3 * GIB, ..Pool::default() });
+        let room = Room { copies: Copies::Coded, pool, ..machine(4, GIB, 21 * GIB) };
+        assert!(!room.has_pool_for_all() && taken(room) + room.images() <= room.memory, "{room:?}");
+        assert_eq!(room.log_pool(), 6 * GIB);
+        let small = Room { store: Some(room.two_generations() - 8 * GIB), ..room };
+        assert_eq!(small.limit_of_pool(), 8 * GIB);
     }
 
     #[test]

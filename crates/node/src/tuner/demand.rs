@@ -34,13 +34,9 @@ struct Sample {
 
 impl Demand {
     /// `sizes` are those of the ranks' images.
-    pub fn tick(&mut self, sizes: &[u64], state: &DaemonState, now: Time) {
+    pub fn tick(&mut self, sizes: &[u64], is_disrupted: bool, state: &DaemonState, now: Time) {
         let sent = state.rank_processes.values().map(|it| it.payload_bytes).sum::<u64>();
-        if let Some((before, then)) = self.sent.replace((sent, now)) {
-            let (bytes, seconds) = (sent.saturating_sub(before) as f64, (now - then).as_secs_f64());
-            let weight = (-seconds / MEMORY_OF_RATE.as_secs_f64()).exp();
-            self.recent = (self.recent.0 * weight + bytes, self.recent.1 * weight + seconds);
-        }
+        self.note_sent(sent, is_disrupted, now);
 
         if let Some((rank, Some(outcome))) = self.sampling.as_ref().map(|(rank, it)| (*rank, it.poll())) {
             self.samples.entry(rank).and_modify(|sample| sample.part = outcome.ok());
@@ -62,6 +58,16 @@ impl Demand {
         }
     }
 
+    /// A stall says nothing of how fast the logs will fill after it.
+    fn note_sent(&mut self, sent: u64, is_disrupted: bool, now: Time) {
+        let Some((before, then)) = self.sent.replace((sent, now)) else { return };
+        if sent > before || !is_disrupted {
+            let (bytes, seconds) = (sent.saturating_sub(before) as f64, (now - then).as_secs_f64());
+            let weight = (-seconds / MEMORY_OF_RATE.as_secs_f64()).exp();
+            self.recent = (self.recent.0 * weight + bytes, self.recent.1 * weight + seconds);
+        }
+    }
+
     /// What compression leaves of the images, with a margin.
     pub fn compressed_part(&self) -> f64 {
         let known = self.samples.values().filter_map(|it| Some((it.size as f64, it.part?)));
@@ -73,5 +79,23 @@ impl Demand {
     /// The logs that would last from one checkpoint to the next.
     pub fn logs_for(&self, interval: Duration) -> u64 {
         (self.recent.0 / self.recent.1.max(1.0) * interval.as_secs_f64() * LOG_OVER_TRAFFIC) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_logs_want_less_when_the_program_falls_silent_but_not_when_a_loss_stalls_it() {
+        let wanted_after_silence = |is_disrupted| {
+            let (mut demand, at) = (Demand::default(), |it| Time::ZERO + Duration::from_secs(it));
+            demand.note_sent(0, false, at(0));
+            demand.note_sent(1000, false, at(10));
+            demand.note_sent(1000, is_disrupted, at(40));
+            demand.logs_for(Duration::from_secs(10))
+        };
+        assert_eq!(wanted_after_silence(true), 1500);
+        assert!(wanted_after_silence(false) < 500);
     }
 }

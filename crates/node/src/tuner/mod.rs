@@ -155,7 +155,7 @@ impl Tuner {
             return;
         };
         let sizes = Vec::from_iter(state.rank_processes.values().map(RankProcess::size));
-        self.demand.tick(&sizes, state, now);
+        self.demand.tick(&sizes, is_disrupted(view), state, now);
         let room = find_room(available, store, &sizes, &self.demand, machine, state);
         let room = Room { regrowth: self.regrowth(room, state, now), ..room };
         self.shortages.note_size(room, view, state, now);
@@ -256,7 +256,7 @@ impl Tuner {
         now: Time,
     ) -> Option<Sample> {
         // What the ranks lose to a failure is not the checkpoint's doing.
-        if view.state != JobState::Running || !view.suspects.is_empty() {
+        if is_disrupted(view) {
             self.meter = CostMeter::default();
             return None;
         }
@@ -273,6 +273,10 @@ impl Tuner {
         self.spent += sample.cost;
         state.rank_processes.values_mut().for_each(|it| it.log.budget.end_cycle());
     }
+}
+
+fn is_disrupted(view: &View) -> bool {
+    view.state != JobState::Running || !view.suspects.is_empty()
 }
 
 fn time_to_review(available: u64) -> Duration {
@@ -310,7 +314,7 @@ fn allow_vault(part: ForVault, expected: u64, makes_ahead: bool, vault: &Vault) 
 
 fn find_pool(job: &Description, vault: &Vault) -> Option<Pool> {
     let Holdings { in_memory, two_generations } = (!job.stores_all_copies).then(|| vault.holdings())?;
-    Some(Pool { held: in_memory, measured: two_generations, wanted_by_logs: 0 })
+    Some(Pool { held: in_memory, measured: two_generations, ..Pool::default() })
 }
 
 /// This machine's part of what its computer has left. Daemons that share one divide that by their ranks.
@@ -336,7 +340,8 @@ fn find_room(
     let job = state.job.description();
     let interval = state.tuning.interval.as_ref().map(|it| Duration::from_millis(it.ms));
     let wanted_by_logs = demand.logs_for(job.checkpoint_every.or(interval).unwrap_or_default());
-    let pool = find_pool(job, &state.vault).map(|pool| Pool { wanted_by_logs, ..pool });
+    let logged = spilled + processes().map(|it| it.log.usage().0).sum::<u64>();
+    let pool = find_pool(job, &state.vault).map(|pool| Pool { wanted_by_logs, logged, ..pool });
     let logs = logs + pool.filter(|_| !store.is_in_memory).map_or(0, |pool| pool.held);
     let staging: u64 = processes().map(|it| it.staging.resident()).sum();
     let arriving = processes().filter(|it| it.is_starting()).map(|it| it.image_len).sum();
