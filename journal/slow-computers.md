@@ -17,6 +17,9 @@ The case is slow because it asks for a checkpoint every 5 s and an archive every
 
 The harness added to that. Whenever no log had grown for a minute, as during a slow start, it wrote down every thread's stack. That took a minute or more of one of the two processors.
 
+The slowness also feeds itself. On two processors the computer was never idle, and the ranks got 8% of it. Daemons took a third, and the server and its clients most of the rest.
+Held to 0.6 of a core, the job needed 755 s for its first round. So the case now has four processors. Side by side, on NFS 3, it took 217 s with four and 275 s with two.
+
 ## Options
 
 | Option | Verdict |
@@ -37,5 +40,7 @@ The harness added to that. Whenever no log had grown for a minute, as during a s
 | `append-lost-to-the-launchers-own-line` | 16 kills within 75 s | two jobs of eight, and more while there is time |
 | `halt-comes-before-twice-the-failure-timeout` | a slow `status` could stretch a pause of 20 s to the 24 s at which a halt is right | the pause asks for nothing |
 | `regrow kill`, `drain` and `archive` | they dropped each connection after 1 s with no answer | while no machine answers, each gets longer |
+
+Held to about half a core, `kernel`, `call-in-flight`, `subtree-check` and `lost-lock` passed, the last two in 769 and 1,370 s. So did the quick audit on four cores, and the quick cases, five to eight at once on three or four.
 
 Ten of the edited cases were run against 917f4ba3, which has their bugs, and all ten showed them.
