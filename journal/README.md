@@ -226,6 +226,8 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Earlier measurements](earlier-measurements.md) | what earlier builds cost, against plain MPI and against checkpoints with a relaunch |
 | [Real machines](real-machines.md) | what was broken on 5 to 500 of them, and what protection costs there |
 | [Where the time goes](where-the-time-goes.md) | the main job on 250 machines beside its limit: phases, tails and waits |
+| [Against the alternatives](against-the-alternatives.md) | a race with restart files and with checkpoints in memory, and why Regrow does not lose half as much |
+| [A fat node](fat-node.md) | what the daemon's event loop does for 32 ranks, and why one would not do for 128 that read clocks |
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
 | [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
 
