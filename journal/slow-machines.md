@@ -73,3 +73,10 @@ Someone who wrote none of these changes read each edit of a test, here and [in t
 Cores for wide jobs and for MPI-IO raise the work that the queue books from 30,100 to 40,100 core-seconds.
 
 The shorter manual kept the name of every expected failure that is still open, and every assumption. Two promises and one piece of advice had left the guarantees, and were put back.
+
+## What was run afterwards
+
+About 700 end-to-end tests ran seven to ten at a time on a fifth of a loaded computer, most of them beside endless loops. They were the newest, the longest, and those with short timeouts. None failed.
+The longest single waits that have no steps took 105 to 125 s, in `coast::`, `models::veros` and `archives::`. The new test of peaks fails on a build that remembers none.
+
+By `times.txt` the booking lengthens the queue from 22 to 28 minutes, if wide jobs gain nothing from their room. That was computed, and not measured.
