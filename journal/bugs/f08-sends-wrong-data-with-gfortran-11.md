@@ -22,7 +22,9 @@ If such a block is so small that both readings fit, or [cannot be proved to be o
 
 `mpifort` also [has the span set](../asking-gfortran.md) in each call that passes all or part of an allocatable array. With 13.4 and 15.3, `tests/programs/lasting.f90` sent 1, 5, 9 and 13 before that, and now sends 1, 3, 5 and 7.
 
-**Still open** without `mpifort`, or through a dummy of assumed rank: a strided or partial section of such an array, with gfortran 13 or later, if a small number lay on the stack. It does not begin or fill a block. So is a whole array under another `malloc` than the C library's.
+**Still open** without `mpifort`, or through a dummy of assumed rank: a strided or partial section of such an array, with gfortran 13 or later, if a small number lay on the stack. It does not begin or fill a block.
+
+Under jemalloc a whole array was sent wrongly too, with gfortran 11 and 13, where MPICH was right. Nothing is known of such blocks, so a dense array whose span is longer than its elements now ends the job there, unless gfortran 12 has built it or the span leads out of memory.
 
 ## Test
 

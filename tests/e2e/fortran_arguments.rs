@@ -60,6 +60,29 @@ fn a_pointer_to_a_component_is_right_whatever_the_records_hold_and_however_few_t
 }
 
 #[test]
+fn an_unset_span_in_a_block_of_another_malloc_ends_the_job() {
+    let scratch = tempdir().unwrap();
+    let (source, model) =
+        (scratch.path().join("other.f90"), repository().join("tests/cases/mpi/wet_points.f90"));
+    fs::write(&source, fs::read_to_string(model).unwrap() + ROOMY_MALLOC).unwrap();
+    let program = Program { path: build("gfortran-11", &source, &scratch), args: String::new() };
+    let said = Job::run("-n 1", &program).finish_with(1).stderr;
+    assert!(said.contains("may have left incomplete"), "{said}");
+}
+
+const ROOMY_MALLOC: &str = "
+integer(8) function roomy(size) bind(C, name='malloc')
+  integer(8), value :: size
+  interface
+    integer(8) function plain(size) bind(C, name='__libc_malloc')
+      integer(8), value :: size
+    end function
+  end interface
+  roomy = plain(size + 4096)
+end function
+";
+
+#[test]
 fn a_section_of_components_from_flang_outlasts_the_call() {
     assert_right("flang-new-19", &COMPONENTS);
 }

@@ -42,12 +42,27 @@ pub fn true_span(
         return Some(element_len);
     };
     let [whole, of_records] = [element_len, stated].map(|span| count.saturating_mul(span) as usize);
-    match is_dense.then(|| block_made_for(base, whole, of_records)).flatten() {
-        None => Some(stated),
-        Some(_) if super::compilers::are_all_12() => Some(stated),
-        Some(room) => (of_records > room && begins_block_of_heap(base) || !is_mapped(base, reach as usize))
-            .then_some(element_len),
+    let room = is_dense.then(|| block_made_for(base, whole, of_records)).flatten();
+    let may_be_allocated = room.is_some() || is_dense && has_other_malloc();
+    if !may_be_allocated || super::compilers::are_all_12() {
+        return Some(stated);
     }
+    let overflows_block = room.is_some_and(|room| of_records > room) && begins_block_of_heap(base);
+    (overflows_block || !is_mapped(base, reach as usize)).then_some(element_len)
+}
+
+/// Any address may begin one of its blocks.
+fn has_other_malloc() -> bool {
+    static IS_OTHER: LazyLock<bool> = LazyLock::new(|| {
+        // SAFETY: all zeroes is a valid answer, and `dladdr` only fills that in.
+        let object_of = |function: *const ()| unsafe {
+            let mut found = std::mem::zeroed::<libc::Dl_info>();
+            libc::dladdr(function.cast(), &mut found);
+            found.dli_fbase
+        };
+        object_of(libc::malloc as *const ()) != object_of(libc::gnu_get_libc_version as *const ())
+    });
+    *IS_OTHER
 }
 
 /// Whether the sizes lead there from the first block of the main heap, so that none of them is the program's data.
