@@ -87,7 +87,7 @@ These are single runs on a quiet computer unless a range is given, with the firs
 | The first checkpoint, over later ones | 1.39 to 1.50 on 20 cores; 0.9 on 30 | 1.3 | It clears 13 GiB of new pages, which takes 0.3 s whenever it is done. Cheaper later ones only raise the ratio |
 | 1 GiB on 20 cores | 4.2 for the first. The benchmark could not place the later ones | 1.8 | four times the above is 2.9, and the first has new pages |
 | 1 GiB on 30 cores | 1.9, 2.5, 2.2 | 0.7 | The pause is 0.4. Twenty such ranks of noise need 107 GiB with staging and two generations, so [some shares go to the one disk](checkpoints-in-memory.md). [That disk is the limit](large-ranks.md#the-limit) |
-| The row `losses` with 32, 256 and 1,024 MiB, as a ratio | 1.04; 1.09 to 1.15; about 1.7 | 0.95, 0.95, 1.10 | For the first two, [one loss costs 1.07 at every limit](where-the-time-goes.md#the-least-that-one-loss-can-cost), unless steps beat Open MPI's. For the last, [the memory and the disk](large-ranks.md#the-limit) |
+| The row `losses` with 32, 256 and 1,024 MiB, as a ratio | 1.04; 1.09 to 1.15; about 1.7 to 1.9 | 0.95, 0.95, 1.10 | For the first two, [one loss costs 1.07 at every limit](where-the-time-goes.md#the-least-that-one-loss-can-cost), unless steps beat Open MPI's. For the last, [the memory and the disk](large-ranks.md#the-limit) |
 | Nine machines | [1.0 to 3.0 for 128 MiB](movers.md#one-pacer-for-the-machine) | 3 for 1 GiB | the bytes, on a network that is a process |
 
 [Two losses in 2 GiB with no disk](checkpoints-in-memory.md#what-it-gains) is an end-to-end test. [Where the time goes](where-the-time-goes.md#twenty-ranks-on-one-computer) has the row `losses`.

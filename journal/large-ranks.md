@@ -41,19 +41,21 @@ That is why the last release, which had no pool, did better. The target needs ab
 
 ## What it gains
 
-One run each, by turns on a quiet computer, in seconds. Every answer was the same. Open MPI takes 57 to 63.
+Each figure is one run on a quiet computer, in seconds, with the time of the program's result in brackets. Every answer was the same. Open MPI took 57 to 63 on other days.
+The first two columns ran by turns. The last ran on another computer, whose steps were about 8% slower.
 
-| The loss comes after | Before | **Logs get twice as much** |
-|---|--:|--:|
-| 13% of the steps | 133.5 | **102.4** |
-| 75% | 166.6 | **156.3** |
+| The loss comes after | Before | Logs get twice as much | **And stalls do not count** |
+|---|--:|--:|--:|
+| 13% of the steps | 133.5 (127.9) | 102.4 (98.2) | 102.0 (87.6), 113.4 (96.3) |
+| 75% | 166.6 (164.4) | 156.3 (141.1) | 163.9 (157.8) |
 
-In the run of 102 s, the stall still halved the logs' rate, and with it their budgets. The rule about stalls came from that, and is not in these figures.
+In the second column the stall still halved the logs' rate, and they spilled. With the rule about stalls no rank waited for its log after the early loss, but the exit took what the steps had gained.
+**After a late loss there is no clear gain.**
 
 ## What is left
 
 - **A late loss costs a minute either way.** The last checkpoint is still on its way to the disk, so most of the run is replayed, and the successor's log spills behind that checkpoint. Replay could use the slack, but then its ranks could not double.
-- **The exit waits for a disk that deposits have filled,** by 3 to 7 s for the last rank, and once by 11 s more for a daemon's exit record, which timed out. The job directory shared the stores' disk.
-  Deposits go on until the daemon has written that record. Ending them with the job was not tried.
+- **The exit waits for a disk that deposits have filled,** if the job directory shares that disk. The last rank waited for up to 7 s, and in three of the five runs with these changes a daemon then waited 11 s to write its exit record, and gave up.
+  Deposits go on until that record is written, though the job has ended. **Ending them with the job is the next step,** and should gain about 11 s. It was not tried.
 - A checkpoint that waits for the disk is timed at its whole length, 61 s, so the next interval was 184 s. The logs ask long before that.
 - The pause of 0.4 s and a deposit into memory, of 3 to 4 s for the first, are [as before](cost-on-full-cores.md#every-target-and-what-stops-it).

@@ -180,7 +180,7 @@ So 5.7 s of steps were replayed in about 4.35, which is 0.76. A step took 160 us
 |---|---|---|---|
 | 7.96, 8.00 | **7.46** | 7.44, 7.58 | 7.64 to 7.90, against 7.60 to 7.98 |
 
-That is a replay of about 0.70 in place of 0.79. An earlier trial of both had 7.48 twice, against 8.06. The patch adds nothing, and would be on every message's path, so it is left out.
+That is a replay of about 0.70 in place of 0.79. An earlier trial of both had 7.48 twice, against 8.06. As it was kept, three runs on another computer had 7.00, 7.55 and 6.81, with nothing beside them. The patch adds nothing, and would be on every message's path, so it is left out.
 The price is memory: the sources that are let go may hold up to about half of the limit on unexpected messages between them, beside those that are far ahead.
 
 ## The rules in full
