@@ -215,7 +215,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [The checks after the fixes to 0.2.0](final-checks.md) | the cases, MPICH's suite, 256 machines, and speed with a loss |
 | [Verdicts on the promises of 0.2.0](verdicts.md) | which of Q1 to Q158 held, and the last runs under faults |
 | [Checks that had been loosened](restored-checks.md) | how each has ended; two had hidden bugs |
-| [Runs of the audit](audit-runs.md) | its verdicts on ten and twenty real machines with GlusterFS, and the checks that were replaced |
+| [Runs of the audit](audit-runs.md) | its verdicts on ten and twenty real machines with GlusterFS, the checks that were replaced, and the check of every promise before release 0.3.0 |
 
 ## Measurements
 

@@ -1,6 +1,7 @@
 # Runs of the audit
 
 These are past runs of [the audit](../audit/README.md), as they were written down at the time. [Checks of the frozen promises](promise-checks.md) has the later ones.
+The latest check, [before release 0.3.0](#before-release-030), is at the end of this page.
 
 ## A run on twenty virtual machines
 
@@ -118,3 +119,91 @@ and `clock.py` came to wait for a restarted rank's documented jump to the true t
 
 [An independent review](end-to-end-tests.md#an-independent-review-of-the-tests-that-were-replaced) has judged the changes since: records that are named by
 pid, start time and boot; the exact `MPI_Wtime`, which made three `forecast-losses` scenarios with a slack needless; and undo data that is all copies. Each is as strict as what it replaced.
+
+## Before release 0.3.0
+
+An independent check, by someone who wrote none of Regrow. All machines were processes on one computer, at a load average of 50 to 220 on 32 cores.
+**No job that ended with 0 had a wrong answer, file or line, no message was lost, repeated or reordered, and no survivor was restarted.**
+
+| Commit | What ran | Seeds | Runs | Bad |
+|---|---|---|--:|--:|
+| dcfbaf2f | `tests/cases/record/check`, every kind: 2.9 million messages, 503 faults, 437 restarts | 730100 | 26 | 1 |
+| dcfbaf2f | the same, [extended](#the-extended-record) to what is new: 6.0 million messages, 1,968 faults, 1,633 restarts, 39 resumes | 730200 to 730651 | 77 | 1 |
+| dcfbaf2f | `audit/frozen/check --minutes 0`: 11.8 million messages, 1,410 faults | 731000 | 134 | 9 |
+| dcfbaf2f | `audit/run --quick`, and 38 of its longer scenarios, among them all that stop a checkpoint at each phase | | 69 | 0 |
+| dcfbaf2f | threads that share wildcards, and OpenMP's sums, in programs of an earlier check: 69 recoveries | 7301 to 7305 | 5 | 0 |
+| 3a70f467 | the extended record: 1.6 million messages, 400 faults, 28 resumes | 730700 to 730724 | 15 | 1 |
+| **97ec8511** | `tests/cases/record/check`, every kind: 7.1 million messages, 574 faults, 518 restarts | 740100 | 26 | 0 |
+| **97ec8511** | the extended record: 3.6 million messages, 491 faults, 402 restarts | 740200 to 740330, and 730710 | 19 | 0 |
+
+Two changes to the code came after 97ec8511, and were not run here: the version's number, and 1650a558, which refuses more of gfortran's descriptors.
+
+### The promises
+
+| The brief, or [the guarantees](../docs/guarantees.md) | Verdict |
+|---|---|
+| A receipt is saved only on k machines, and nothing that depends on an unsaved one is sent | held for deliveries, polls and choices. **Broken for readings of clocks,** which are carried by design |
+| With up to k-1 machines or one rack lost, the bits are the same, and no message is lost, repeated or reordered | held. But **one failure halts** a wrapper in its last lines, and a rank with a writable shared mapping, as is known |
+| Survivors never roll back | held, if a machine that is silent for the timeout counts as failed |
+| They pause only for a recovering peer | held for bystanders, within 1 s. The delays that the guarantees list fall short of the brief's words |
+| A payload is freed only after its receiver's checkpoint is durable | held |
+| Beyond that the job halts and says why, and so it does if a replay differs | held |
+| A carried reading that a survivor has seen is replayed | held |
+| A checkpoint outlasts k-1 machines or a rack, as shares in memory or in stores | held |
+| Each rank has its own schedule, and strangers are not captured with it | held |
+| The interval lies between 5 s and 5 minutes, and follows the neighbours' | held, in intervals of up to a minute |
+| Bad copies and full stores are found, and `can_lose` is true | held |
+| A store that hangs stops only what needs it | the ranks went on, but **missed the check's rate** (below) |
+| Files, clocks, random numbers and commands are replayed, and stdout has each line once | held |
+| Clocks are exact | **missed the check's bound** (below) |
+| A resume gives the same bits and files; a drain costs no tolerance; the summary counts every failure; strangers cannot disturb a job | held |
+| The same with one-sided calls, `MPI_THREAD_MULTIPLE`, OpenMP's sums, Open MPI's ABI and datagrams | held. But **one failure halts** a rank whose thread watches its window while another is in MPI, which is new (below) |
+| The same over verbs | held on the mock. No adapter was tried |
+| Slurm and ssh, NFS, speed, and the brief's size | not checked here |
+
+Of [the frozen list](../audit/frozen/PROMISES.md), 81 held, and P2, P7, P10, P30 and P36 were reported as broken. It checked nothing of P55, P59, P67, P69 to P75, P85 to P87, P94, P95, P101, P102 and P104.
+The cases `bystanders-stand-still-for-a-silent-machine`, `recovery-waits-for-a-machine-that-it-does-not-need` and `checkpoints-follow-other-ranks-schedules` passed. No check had to be replaced for assuming rounds.
+
+### The bad runs
+
+No existing check was changed for these, and each verdict stands.
+
+- Seven of the frozen runs showed the open bugs above: five for carried readings, and the two halts.
+- `hung-stores` wants 50,000 deliveries in 60 s. The lost rank was back after 10 s and all went on, but more slowly than that, at a load average of 120. At 50, two such jobs side by side made 7,630 deliveries a second with the store hung, and 7,620 without.
+- `timers` allows 5%, and kernels of 0.3 ms showed 5.2% and 5.6% too much. On a less busy computer that was 1.9% and 2.3%, beside 0.2% under MPICH. So part is the load, and part the cost of a recorded reading.
+- `withheld` saw an empty file appear while its rank had two loggers. The rank's diary had ended before the loggers were paused, and the events show that it then waited 986 ms for its predecessor's lease. So the file depended on no unsaved receipt, and the write after it was held. The check allows only 0.6 s for such a call.
+- The first run with `MPI_THREAD_MULTIPLE` halted as diverged. The new load was at fault: its second thread sent readings of `clock_gettime`, which are [not recorded](../docs/limits.md#what-is-not-recorded) there. It now reads only `MPI_Wtime`.
+- **`operator` with threads and windows halted as diverged after one rank was killed, and that is an open bug.** A second thread read its own window after `Win_sync`, while the main one was in MPI and could serve that window. The first run found five messages there, and the replay's diary ends after four. The cause is inferred from that. Later runs with threads leave that look out, so their passing says nothing of it.
+
+Three more runs have no verdict, and are not in the table. One was asked to compare a file that its load never writes. Two of the audit's were cut short with the rest of a whole run, and held when they were run to their end.
+
+### The extended record
+
+[A patch](patches/record-of-new-features.patch) against dcfbaf2f adds these to the record's load and checker. Most runs combined several.
+
+    LOAD_FLAGS='-DWINDOWS -DCALLERS=2 -fopenmp' LOAD_CC=mpicc.openmpi STORES=/var/tmp tests/cases/record/check build --seed 730500
+
+| Addition | Runs at dcfbaf2f |
+|---|--:|
+| `-DWINDOWS`: origins race for tickets under every kind of lock, and accumulate in active epochs | 30 |
+| `-DCALLERS=N`: each thread runs the whole load, with a diary of its own | 16 |
+| `-fopenmp`: all that is sent depends on sums by `reduction`, `atomic` and `critical` | 9 |
+| built by Open MPI's compiler | 7 |
+| over the mock of an adapter, which tears every write | 16 |
+| `STORES`: beside a disk, where shares stay in memory | 26 |
+| `datagrams`: some are dropped, damaged or sent twice. None was reordered, since the kernel had no netem | 4 |
+| `wishes`: one or two ranks of 200 MB among small ones, with no interval given | 2 |
+| `overlaps=1`: writes that overlap in part, in one file for all ranks, through stops and second failures. This checks 32bbf25f | 7 |
+
+**The record's hash was weaker than it claimed.** Each send reset it, so a message depended only on what its sender had seen since the one before. The judge still compared every message. The patch mends that, and all but the first few extended runs had it.
+
+By reading, a wish lapses after twice its own length, so short ones lapse first. A machine that keeps a long interval can then follow its one slowest neighbour after all. That costs only time, and was not seen.
+
+### Late fixes
+
+| Fix | Tried | Result |
+|---|---|---|
+| 59f119f1, closed directories on own disks | six more ways to close, open, move and link one | four doubts and a halt. Exit 0 came only where the mode was as at first |
+| 3a70f467, late writes | another rank overwrites by a write, a mapping, a child, a truncation, a link, a rename or a copy. The call lands before a reboot, a return, the end or two resumes | exit 1 in all 22 |
+| 6b26c30a, gfortran's spans | read only | no way was found to overrule a true span. An unset one was still trusted under another `malloc`, which led to 1650a558 |
+| 8a781a58 and bb459607, long replays and the logs' share of memory | long messages with an interval of 100 s, and ranks of 50 MB, with a `/proc/meminfo` that shows 500 or 900 MiB free | right in five runs. No real limit on memory was tried |
