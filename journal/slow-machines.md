@@ -11,6 +11,7 @@ Other tests had failed once each under heavy load. Every failure was traced to i
 | `memory::budget::logs_leave_room_for_a_field_...` | The test was wrong, as below | Replaced |
 | `companions::a_failure_halts_the_job_if_a_trusted_helper_...` | The shell's child had not started the helper by the first capture, so it had the script's name, and was not trusted. The job halted, with other words | The script waits until the helper runs |
 | `tuning::known_issue_messages_that_wait_...` | It passed the bound only by what was under way when the rank throttled its senders, which was too little on a slow machine | The senders' logs fill, which is the documented cause |
+| `memory::a_checkpoint_with_no_image_is_taken_again_...` | It waited for two whole copies of each image, 320 MiB, where shares take 246. Tails of 90 or 180 MiB made up for that in 59 runs of 60 | It waits for a second checkpoint of each rank, and for the shares |
 | `faults::outages::a_rank_moves_to_a_spare_...` | It waits out five minutes, and had been run with `REGROW_TEST_PATIENCE=200` | None |
 | `binding::a_second_job_avoids_the_core_...` | A rank was on a core outside `--cpu-set`. The tests' cpuset was shrunk during that run, which is the likely cause. It was not reproduced | None |
 

@@ -131,7 +131,9 @@ fn a_checkpoint_with_no_image_is_taken_again_as_soon_as_memory_returns() {
     leave(&cluster, 4096);
     cluster.wait_until("whole images of both ranks", |status| {
         let stored: u64 = status.machines.iter().map(|it| it.stored_bytes_uncompressed).sum();
-        status.can_lose == 1 && stored > 4 * 80 * MIB
+        let have_both_retaken = status.ranks.iter().all(|it| it.checkpoints >= 2);
+        // Three shares of half an image each.
+        status.can_lose == 1 && have_both_retaken && stored > 2 * 3 * 40 * MIB
     });
     assert!(cluster.kill_rank(1).wait_for_recovery().ranks[1].restored_deliveries > 0);
     cluster.stop().assert_passed();
