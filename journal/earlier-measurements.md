@@ -2,6 +2,170 @@
 
 [Performance](../docs/performance.md) has today's. These are kept for the trade-offs that they decided.
 
+## Between 0.2.0 and 0.3.0
+
+The manual had these until its figures were measured again on one build. Each names its own.
+
+### The halo through a loss
+
+**With default settings and one machine lost in a run of under three minutes, the halo benchmark takes 1.09 times as long as under Open MPI with no loss.**
+That is the median of three runs, of which the worst took 1.15. The goal is 0.8.
+
+Each run had one virtual machine, with 32 cores (AMD EPYC), 128 GiB and one disk, which all stores share. Unless it says otherwise, a job is
+20 ranks of 256 MiB as five machines, on the same 20 cores as Open MPI, and the two run by turns. [bench/README.md](../bench/README.md) describes the programs.
+
+    bench/same-cores build losses --seconds 90 --turns 1 --touch-memory
+
+| Run | Open MPI, s | Regrow, s | Ratio | Ratio of the 99th percentile of steps | Checkpoints |
+|---|--:|--:|--:|--:|--:|
+| 1 | 91.0 | 99.6 | 1.09 | 1.82 | 6 |
+| 2 | 89.8 | 103.6 | 1.15 | 1.92 | 6 |
+| 3 | 83.9 | 91.3 | 1.09 | 1.59 | 6 |
+| with `--state 32 --seconds 60` | 59.2 | 61.4 | 1.04 | 1.41 | 9 |
+| with `--state 1024 --seconds 60` | 62.7 | 134.9 | **2.15** | 10.8 | **0** |
+
+The build was 268f84d9. The last two rows ran once, with memory that only earlier runs had touched. [The last release, by turns with it](where-the-time-goes.md#twenty-ranks-on-one-computer), took 1.15 to 1.23. Times are from launch to exit, and the answers were Open MPI's. In each run a machine fell silent, and a spare took its ranks.
+A loss at another point has more or less to replay. The program reads the clock in every step.
+The host was quiet for these runs, and for those of 5f432b2b below: the cores waited for it for at most 1.2 s in each turn.
+
+### Other programs, with no loss
+
+    bench/same-cores build ROW --seconds N --turns 1 --touch-memory
+
+Only the first row had checkpoints, two in each run. The others are rough: they lasted a few seconds, with **no checkpoint** and with logs that were still growing.
+Builds before a35ddeb5 [held no send for a poll or a choice](bugs/sends-before-the-order-of-delivery-is-saved.md#cost), so their rows understate programs that make those.
+Only builds from 3723bbcf on encrypt, and [the host was busy](cost-of-fixes.md#messages) in its first runs.
+Equal runs differ by up to a fifth. The journal says where the time goes, in [the halo](full-cores.md), [within a machine](short-path.md) and in [the others](irregular-traffic.md).
+
+| Row | N | Build | Time over | Each run | Target |
+|---|--:|---|---|--:|--:|
+| `named`, the halo benchmark | 100 | 5f432b2b | Open MPI's | 0.94, 0.96, 1.10 | 0.83 |
+| `named` | 6 | 16dcb645 | Open MPI's | 1.02, 0.99, 1.08 | 0.83 |
+| Its 99th percentile of steps, as the median of those runs | 6 | 16dcb645 | Open MPI's | 1.79 | 1.2 |
+| `one-machine` | 3 | 16dcb645 | MPICH's, in shared memory | 1.34, 1.40, 1.44 | 1.10 |
+| `latency`, which took 0.52, 0.74 and 0.67 us | 2 | 16dcb645 | Open MPI's | 2.98, 4.43, 1.59 | 1.4 |
+| `timers` | 3 | 16dcb645 | Open MPI's | 1.18, 1.22, 1.22 | 1.05 |
+| `coast` | 2.5 | 0f6c5131 | Open MPI's | 1.15, 1.21, 1.22 | 0.95 |
+| `zipf` | 2.5 | 0f6c5131 | Open MPI's | 0.77, 0.84, 0.78 | 0.95 |
+| `testall` | 2 | 16dcb645 | `--protection off` | 1.64, 1.52, 1.68 | 1.20 |
+| `waitany` | 3 | 3723bbcf | Open MPI's | 0.98, 1.07, 1.06 | 0.95 |
+| `server` | 4 | 5f432b2b | `--protection off` | 0.85, 1.03, 0.99 | 1.15 |
+| `master` | 4 | 5f432b2b | `--protection off` | 1.26, 1.17, 1.30 | 1.30 |
+
+The next rows are of builds before 919235b8, with `--seconds 3`. The last is from this command:
+
+    bench/delayed 1000 bench/same-cores build named --seconds 0.7 --turns 1 --regrow= --regrow='--protection off'
+
+| Row | Time over | Each run | Target |
+|---|---|--:|--:|
+| `waitsome` | Open MPI's | 1.05, 1.06 | 0.95 |
+| `wildcard` | Open MPI's | 1.05, 1.05, 1.01 | 0.95 |
+| `named`, with round trips of 1 ms | `--protection off` | 1.08, 1.09, 1.08 | 1.10 |
+
+### Checkpoints and recovery
+
+These are of 20 ranks as five machines on a quiet 32-core EPYC virtual machine, unless they say otherwise. "Up to" names the commit that recorded a figure whose build was not noted.
+Each link has the setting, and says where the time goes.
+
+| | Measured | Runs | Target | Build |
+|---|---|---|--:|---|
+| [Seconds lost](cost-on-full-cores.md) at the first checkpoint of 256 MiB and at later ones, by `bench/checkpoints build /tmp noise` | **1.04 to 1.08; 0.70 to 0.75** | 3 | 0.45 | after 9e443b6d |
+| The same with `--cores 30` | 0.16; 0.18 | 1 | 0.2 | after 9e443b6d |
+| The same on 20 cores, with unequal ranks that compress: `model --spread 0.5` | 0.89; 0.52 | 1 | 0.45 | after 9e443b6d |
+| The first with `--mib 1024`, which partly goes to one disk for all five stores: on 20 cores; on 30 | **4.2; 1.9** | 1 each | 1.8; 0.7 | after 9e443b6d |
+| [The same on nine virtual machines](movers.md#nine-machines), with six ranks of 1 GiB each and links of 190 MB/s | **about 20** | 1 | 3 | e42beb1b |
+| Images sent, and stored, for each checkpoint | 1.34 and 1.68. With `model` for `noise`, 0.37 and 0.53 | 1 each | 1.4 sent | up to 454ead15 |
+| [The stall](replay.md#the-whole-stall) for a silent machine, with `--checkpoint-every 5s` | 7.8 to 8.4 s: detection 3.4, fetch 0.6, and replay | 3 | | up to 8eca86cb |
+| [The same with default settings](movers.md#twenty-ranks), 30 s into the job, for ranks of 32 and 256 MiB | 10.9 and 11.8 s | 1 each | | up to 454ead15 |
+| [Replay](replay.md#replay-without-the-daemon) over the first run: a halo with two cores for each rank | 0.66, 0.66, 0.68 | 3 | 0.70 | up to 8eca86cb |
+| The same on 20 cores, with wildcards; with messages of 64 KiB | 0.69; 0.88 | 1 each | | up to 8eca86cb |
+| [The same for the halo benchmark](replay.md#with-default-settings): on a busy host; under `perf` | 0.78; 0.85 | 1 each | | b089a400; up to 7c573967 |
+| [`regrow stop` and `regrow resume`](start-and-exit.md#a-stop-and-a-resume), for two ranks | 2.19, 2.17, 2.13 s | 3 | 1.6 | up to 8eca86cb |
+| [Speed with no spare](rebalancing.md#speed-after-a-return): after a loss; 30 s after the machine is back | 0.52, 0.54; 1.02 | 2; 1 | 0.97 when back | 66ae782b |
+
+### Messages by size
+
+    bench/messages build --turns 1 --touch-memory
+
+This is time over Open MPI's, as the median of three runs, with the worst in brackets. The targets are 1.15 for a ping-pong and an allreduce, and 1.3 for a halo.
+The allreduce and both halos on five machines are of 25ebe942, on a processor without AVX-512, where the cipher has half its speed. The other rows are older, and other tenants took the host's cores in two of their runs.
+
+| | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Ping-pong within a machine | 4.5 (7.7) | 3.1 (10.4) | 1.1 (1.9) | 1.4 (2.8) | 1.2 (2.1) | 1.0 (2.2) | 1.5 (3.1) |
+| Ping-pong between two | 1.2 (1.9) | 1.4 (1.5) | 1.2 (1.3) | 0.9 (1.3) | 1.3 (2.0) | 2.1 (2.5) | 2.3 (2.3) |
+| Halo, four ranks on one machine | 4.7 (9.9) | 3.0 (9.5) | 1.0 (1.6) | below | below | below | below |
+| Halo, 20 on five | 1.0 (1.0) | 1.4 (1.4) | 1.9 (1.9) | below | below | below | below |
+| Broadcast, likewise | 0.3 (0.4) | 0.5 (0.6) | 1.0 (1.5) | 0.8 (0.8) | 1.0 (1.6) | 1.1 (1.4) |  |
+| Allgather | 1.8 (4.3) | 3.1 (13.0) | 1.4 (3.1) | 1.3 (1.3) | 1.0 (1.0) | 1.3 (1.3) |  |
+| Allreduce | 0.6 (0.6) | 0.9 (1.0) | 0.7 (0.9) | below | below | below | below |
+| All-to-all, one run | 1.0 | 0.8 | 1.4 | 1.9 | 2.3 | 3.2 |  |
+| Gather, one run | 1.2 | 0.8 | 3.9 | 1.0 | 1.0 | 0.8 |  |
+| Strided halo | 0.9 (0.9) | 1.1 (1.3) | 1.5 (1.6) | 1.8 (1.9) | 2.2 (2.3) | 2.3 (2.4) | 1.8 (1.9) |
+
+The next rows are of b1446b8e with one later fix, on a processor without AVX-512, with `--rows halo allreduce --sizes` and these sizes. They miss the targets, and [the journal](long-messages.md#fewer-passes) has the limits.
+
+| | 9,000 B | 23,000 B | 64 KiB | 88,000 B | 256 KiB | 1 MiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Halo, four ranks on one machine | 1.6 (1.8) | 2.2 (2.9) | 2.6 (2.6) | 2.5 (2.5) | 4.2 (5.0) | 2.9 (4.2) | 2.0 (2.0) |
+| Halo, 20 on five | 1.5 (1.8) | 2.2 (2.8) | 1.7 (1.8) | 2.0 (2.1) | 2.5 (3.0) | 2.6 (3.4) | 1.9 (2.0) |
+| Allreduce, four ranks on one machine | 1.1 (1.1) | 1.2 (1.2) | 1.3 (1.6) | 1.5 (1.6) | 1.4 (1.6) | 1.8 (1.9) | 1.2 (1.2) |
+| Allreduce, 20 on five | 0.7 (0.7) | 0.9 (0.9) | 1.4 (1.5) | 1.3 (1.3) | 1.6 (1.7) | 1.4 (1.4) | 1.3 (1.4) |
+
+These runs are short, so the sender logs are still growing, and new memory is a large part of the cost. [The journal](long-messages.md#loans) has times without that.
+With a real model's mix of sizes, the steps of `bench/same-cores build ocean --seconds 4` took 1.11, 1.18 and 1.22 of Open MPI's time.
+
+The ocean model ROMS, unchanged, took 1.35, 1.27 and 1.26 of MPICH's time over TCP, from launch to exit, in runs of 13 s: `bench/roms ROMS build --steps 144`. Its steps alone took 1.27, 1.20 and 1.16.
+
+Short halos of 20 ranks on five machines took these times over Open MPI's, in one run of 16dcb645. The target is 0.95.
+
+    bench/messages build --rows halo --shapes 5x4 --languages c fortran python --sizes 24 360 2200 7000 --turns 1
+
+| | 24 B | 360 B | 2,200 B | 7,000 B |
+|---|--:|--:|--:|--:|
+| C | 1.51 | 1.08 | 1.28 | 1.77 |
+| Fortran | 1.25 | 0.99 | 1.19 | 1.49 |
+| Python | 0.89 | 1.10 | 1.18 | 1.35 |
+
+### Files
+
+`bench/files build` times 42 ways of using files, on two ranks. These are the medians of three runs on a 32-core virtual machine's own disk, with `--ranks 4` for MPI-IO.
+They are of 1614afc6, which [carried the receipts of files](runs-of-writes.md#carrying-what-a-file-call-has-found). Without that, small inputs took about a quarter longer.
+
+| | Time over MPICH's | Over MPICH's with a sync at each record |
+|---|---|---|
+| Collective writes of tiles, columns, a mesh and slabs | 1.4, 0.1, 0.4, 1.1 | 1.1, 0.2, 0.4, 0.7 |
+| Collective reads of the same | 0.8, 0.2, 0.3, 2.7 | |
+| Classic netCDF from one rank, in blocks of 8 KiB, and of 1 MiB | 2.7, 1.5 | 2.0, 1.1 |
+| netCDF-4 and HDF5 | 1.3, 1.3 | 1.0, 0.8 |
+| Appended text | 2.6 | 1.8 |
+| Any other large records, from C, Fortran or Python | up to 2.7 | up to 1.7 |
+| Small records, with no work between them (0.2 to 1.3 ms each) | up to 39 | up to 1.3 |
+| A large input, from C, Fortran and Python | 1.4, 2.9, 1.8 | |
+| An input that is opened again for each 32 KB | 11 | |
+
+`bench/files build --requests` counts the requests to an emulated NFS 4.2 server. These are of 917f4ba3, which did not yet ask about each part of a path:
+
+| | MPICH | Regrow |
+|---|--:|--:|
+| A flushed line, for each rank | 0 | 6.3 |
+| A replaced file, for each rank | 4 | 29 |
+| The start, for each machine (fewer on an idle computer) | 4 | 400 |
+
+Nothing is cached [on NFS](../docs/files.md#nfs). `tests/emulated/run build costs` counts one rank's requests:
+
+| 4 MiB by | Requests | MPICH's, with a sync at each record |
+|---|--:|--:|
+| stdio, written or read | 540 | |
+| Fortran, unformatted | 81 | |
+| classic netCDF | 2,165 | 135 |
+| the same in blocks of 1 MiB (`chunksize` of `nf90_create`, or `nc__create`) | 73 | 440 |
+| netCDF-4 | 103 | 140 |
+
+Python takes 25 for each module that it imports from three directories deep, and 4 under MPICH.
+
+Ranks that share or lock files also write [one file of the job's](../docs/files.md#costs) in common.
+
 ## Shortly before 0.2.0
 
 Commit e79599d4 recorded these, for the halo benchmark with one lost machine. The command and the kind of computer were [today's](../docs/performance.md#todays-figures).
