@@ -32,7 +32,7 @@ Every run that ended gave Open MPI's answer. These are seconds beyond Open MPI's
 
 The race favours the rivals in what is hard to stage. A watchdog relaunches them 3 s after the fault, with no queue. They start in a moment, with no mesh to read.
 Restart files come back from the page cache, and only 5 GiB is written each time. A site without those advantages loses more with them, by amounts that were not measured.
-It is also a storm. At one loss in six hours all three lose a few percent at most, and the speed of the steps decides.
+It is also a storm. At one loss in six hours all three would lose a few percent at most (calculated), and the speed of the steps decides.
 
 ## Making it fair
 

@@ -2,6 +2,29 @@
 
 [Performance](../docs/performance.md) has today's. These are kept for the trade-offs that they decided.
 
+## Runs of 0.3.0 that a busy host spoiled
+
+The host of the last computer that timed a00d118d became busy, and its cores waited for 94 to 429 s in each of these runs. None was repeated.
+
+| Run | What came of it |
+|---|---|
+| `bench/files build` | A limit of 200 s ended it after 33 rows, before those of Python and of inputs. The manual has those 33 |
+| `bench/roms ROMS build --steps 144` | A limit of 130 s ended it with no figure. That it was only slow was not confirmed |
+| A second `losses --state 1024 --seconds 60` | Open MPI took 128.9 s, twice its usual time, and a limit ended Regrow's run |
+| `bench/messages build --rows halo allreduce pingpong --turns 1`, three times | The third was cut off, and had ratios of up to 209. The first two are below |
+
+| Over Open MPI's | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|---|---|---|---|---|---|---|
+| Halo, `1x4` | 1.8, 3.0 | 2.4, 2.5 | 1.3, 1.3 | 2.3, 2.6 | 1.9, 2.7 | 2.7, 3.0 | 1.6, 1.8 |
+| Halo, `5x4` | 1.5, 0.6 | 7.3, 1.3 | 1.7, 1.9 | 1.2, 1.7 | 1.3, 2.7 | 1.6, 3.2 | 1.6, 2.5 |
+| Allreduce, `1x4` | 3.0, 2.8 | 2.4, 2.9 | 0.8, 0.9 | 1.1, 1.2 | 1.0, 1.1 | 1.0, 1.0 | 2.0, 1.8 |
+| Allreduce, `5x4` | 0.8, 1.1 | 1.1, 1.6 | 0.6, 1.0 | 1.3, 3.3 | 1.3, 3.9 | 2.1, 3.6 | 1.6, 2.5 |
+| Ping-pong, `1x2` | 3.0, 5.0 | 3.5, 7.5 | 1.3, 1.1 | 1.1, 1.6 | 1.2, 1.6 | 1.0, 1.8 | 1.5, 2.8 |
+| Ping-pong, `2x1` | 1.0, 1.1 | 1.0, 1.1 | 1.5, 1.2 | 1.7, 1.3 | 2.8, 1.9 | 4.0, 2.5 | 3.8, 3.3 |
+
+The one run with ranks of 1 GiB on a quiet host took 127.3 s, which is more than the 102 to 113 s that [the same job took alone](large-ranks.md). So no gain is established for that row.
+The commit in `bench/BASELINE` was not run by turns with this build.
+
 ## Between 0.2.0 and 0.3.0
 
 The manual had these until its figures were measured again on one build. Each names its own.
