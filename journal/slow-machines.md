@@ -65,6 +65,7 @@ Someone who wrote none of these changes read each edit of a test, here and [in t
 | The room for a peak | The old test was wrong. The new bound is about 223 MiB, and a forgotten peak gives 390 |
 | Waits by steps: a job's end, lanes, emulated cases, `Trial`, `until_worked`, the operator's alarm | As strict. Each has only so many steps, or a limit over all, so a hang or a livelock still fails |
 | Trusted helpers, waiting messages, the gray store, `hold.h`, `failure-in-gzip-halts`, the simulator's excuses, a child's late write, the partners' memory, the processors for MPI-IO, the logs' pool | As strict |
+| An image that is taken again when memory returns | The old test was wrong. The new one is as strict, by `can_lose` and the restore. Its bytes alone would pass with one image and many tails |
 | Six limits that allow for time without a core | As strict on a calm machine, and looser under load by design. A hang still fails, at most 600 s later |
 | `suspected/diverged-*` | As strict, but a checkpoint just after the seed left the successor waiting for 900 s. A pause of 6 s there showed that, and `--checkpoint-every 1h` mends it |
 | Late writes over another rank's bytes | Stricter. Two unit tests went with their function, and four jobs took their place |

@@ -148,6 +148,51 @@ A stall is the longest time for ten steps. Ranks that are lost together replay o
 **500 machines did not start,** in two tries of 70 s, and more could not be had. The network made its links on demand, and its own monitor named four machines that most others could not reach, a first voter among them.
 A job with no shared directory waits for every founder. That is the likely cause, but the records did not say who was missing. The console said nothing at all, which is mended.
 
+### The same at 08924231
+
+With 3,000 steps, the answer was again right, and no survivor restarted. The steps took 349 s, with 15 checkpoints. A typical step took 54 ms, and the slowest 1% took 1.04 s.
+The stalls were 9.1 s for one machine, 12.6 for two, 24.5 for the rack, and 22.0 for a loss during a recovery. The lost ranks had caught up after 11.1, 11.6, 22.1 and 21.4 s.
+The trial's report gave the two 24.5 s as well, because the rack's stall began within their turn. `regrow status` took 1.1 s, and 6.0 at worst.
+
+On machines of two cores a step took 18 ms, and the stall for one loss was 8.8 s. That job had been sized for one core, and ended before its second fault.
+
+## 9, 64 and 256 machines
+
+    bench/scale pack KIT addresses.txt --machines 64 --rack 8 --ranks 2 --state 256 --steps estuary=4500
+    KIT/scripts/scale run ADDRESS estuary-off estuary-on estuary-mpich
+
+Each virtual machine had two cores, for two ranks and its tunnel. Nothing failed, and every run that ended gave the same answer. The builds differ only in what these runs do not reach: short memory, replay, files and Fortran.
+Figures with strokes are those of half of the machines, of 90%, and of the last. A cell with two figures has two runs.
+
+| | 9 machines | 64 | 256 |
+|---|--:|--:|--:|
+| Build | dcfbaf2f | 55641c5a | 08924231 |
+| Steps | 30,000; 45,000 | 4,500 | 1,800 |
+| Round trip, ms | 2.1 / 3.6 / 3.6; 1.0 / 1.1 / 1.1 | 2.6 / 5.0 / 11.8 | 1.7 / 3.2 / 9.4 |
+| Seconds to take in 100 MB | 0.8 / 1.0 / 1.0; 0.5 / 0.7 / 0.7 | 0.8 / 2.0 / 2.6 | 1.1 / 1.9 / 8.4 |
+| The limit, s | 83; 47 | 43 | 14 |
+| MPICH, s to the last step | not ended in 190; 361.3 | 118.5 | 57.8, of which 11.5 in `MPI_Init` |
+| Protection off | 122.8; 141.0 | 138.5; 153.6 | 43.9 |
+| **Protection on** | 125.8; 177.7 | 161.7; 177.5 | 53.6 |
+| Over protection off | 1.02; 1.26 | 1.17; 1.16 | 1.22 |
+| The usual pace, likewise | 1.00; 1.24 | 1.04; 1.05 | 0.99 |
+| Checkpoints | 2; 3 | 3; 3 | 2 |
+| Seconds beyond the usual pace, for each | 1.6; 2.0 | 5.8; 5.3 | 3.3 |
+| A step with protection, typical and slowest 1%, ms | 2.6, 24; 2.5, 21 | 13.7, 317; 15.4, 338 | 8.4, 199 |
+| Ranks compute; wait for neighbours; reduce | 5%, 65%, 27% | 1%, 42%, 56% | 1%, 35%, 63% |
+| Cores: ranks; daemon; tunnel; stolen; idle | 22, 2, 20, 6, 50% | 9, 4, 12, 13, 62% | 11, 6, 19, 7, 57% |
+| Stolen under MPICH, which spins | 7% | 6% | 5% |
+
+The limit is counted as [above](#2000-ranks-on-250-machines-at-50d663ca), from the slowest round trip and the slowest machine's computing. All machines end within a second of each other.
+
+- **The steps between checkpoints cost the same with and without protection at every size.** The 1.24 on nine is probably the network, whose pace fell from each run to the next that hour.
+- **What grows is a checkpoint's cost,** from 2 s to between 3 and 6. Ranks pause for only 1 s in all. The rest is steps that wait behind deposits, for the slowest of more links. A new job checkpoints after 10 s and then about once a minute, so short runs pay most.
+- **The lead over MPICH is gone from 64 machines on, with protection off too.** There a few stalls of 0.2 to 0.3 s make most of the time, under both runtimes. On the 64, hosts withheld twice as much from cores that sleep as from cores that spin. Whether spinning would win that back was not tried.
+- With one loss, the nine took 218.5 s, or 0.60 of MPICH's time with none. The stall was 11.0 s.
+
+**What went wrong in measuring.** The first runs on 64 had 18,000 steps. Protection off took 21 ms for each, and the protected run 30, until a limit of 480 s ended it. Meanwhile the stolen share of the cores had doubled,
+and the unprotected run had itself slowed from 55 steps a second to 35. So the runs were made shorter, and put in the order off, on, MPICH, on, off. A kit's job starts only once, and a second try without packing anew just waited.
+
 ## Twenty ranks on one computer
 
     bench/same-cores build losses --seconds 90 --turns 1 --touch-memory
