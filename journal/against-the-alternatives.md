@@ -46,4 +46,18 @@ It is also a storm. At one loss in six hours all three would lose a few percent 
 
 **A wrong guess:** that restart files would be far behind, with five machines on one disk. They came within 4 s of the checkpoints in memory.
 
-On separate machines the rivals run under MPICH, as [trials of `bench/scale`](../bench/README.md#hundreds-of-real-machines).
+## On nine machines
+
+The rivals run under MPICH, as [trials of `bench/scale`](../bench/README.md#hundreds-of-real-machines). Seven virtual machines of 8 cores had eight ranks of 256 MiB each, and two were spares.
+Machines fell silent after 25 and 60 s. Each row is one run of 14,000 steps, at 08924231.
+
+| | Seconds | Lost, against MPICH |
+|---|--:|--:|
+| MPICH, with no loss | 121.9 | |
+| Regrow with protection off and no loss | 88.3 | |
+| **Regrow, with default settings** | 185.5 | **63.6** |
+| Restart files every 20 s, on each machine's own disk | 262.4 | 140.5 |
+| Checkpoints in memory every 20 s | not ended after 483, at about two thirds of its steps | over 360 |
+
+**This does not show the goal of half,** since each rival had only one interval, and a machine broke before longer ones could run. Against its own time with protection off Regrow lost 97 s, of which its two stalls were 19 and 21.
+The rival in memory ships two whole copies of each rank, which is probably too much for such links in 20 s.

@@ -207,3 +207,18 @@ By reading, a wish lapses after twice its own length, so short ones lapse first.
 | 3a70f467, late writes | another rank overwrites by a write, a mapping, a child, a truncation, a link, a rename or a copy. The call lands before a reboot, a return, the end or two resumes | exit 1 in all 22 |
 | 6b26c30a, gfortran's spans | read only | no way was found to overrule a true span. An unset one was still trusted under another `malloc`, which led to 1650a558 |
 | 8a781a58 and bb459607, long replays and the logs' share of memory | long messages with an interval of 100 s, and ranks of 50 MB, with a `/proc/meminfo` that shows 500 or 900 MiB free | right in five runs. No real limit on memory was tried |
+
+### The long runs
+
+These ran on a loaded computer, with dcfbaf2f or 55641c5a.
+
+| Run | Result |
+|---|---|
+| `tests/chaos --endure 84 --seed 270110` | the answer was right, and nothing grew |
+| MPICH's whole suite | 1,517 passed, none failed, and 153 are listed |
+| The cases of `make test-long` | 82 passed, 7 failed as expected, and 6 failed otherwise |
+
+Of those six, `coast@3` and `coast@4.2` met a limit of 900 s that has [since been replaced](slow-computers.md), and `coast` has passed once since. Two cases of stale names could not tell, because the cache had expired, and passed on a calm computer.
+Two had premises that no longer held, and were mended: a child's late write, and the partners' memory.
+
+Two models that never talk ran as five machines each, with logs of 256 MiB, at 08924231. While machines of one were paused, killed, lost packets or had slow disks, the other's longest pause was 0.11 s. In the calm it was 0.14 s.

@@ -15,6 +15,13 @@ Other tests had failed once each under heavy load. Every failure was traced to i
 | `faults::outages::a_rank_moves_to_a_spare_...` | It waits out five minutes, and had been run with `REGROW_TEST_PATIENCE=200` | None |
 | `binding::a_second_job_avoids_the_core_...` | A rank was on a core outside `--cpu-set`. The tests' cpuset was shrunk during that run, which is the likely cause. It was not reproduced | None |
 
+The 1,539 shortest tests were then run over four times at a load of 0.95, and two failed once each.
+
+| Test | Cause | Change |
+|---|---|---|
+| `scripts::a_time_limit_around_the_program_ends_the_job` | A fault of Regrow's. `timeout` signalled a shell that had just ended, which was taken for a question about a failed rank's script. It showed in 7 of about 300 loaded runs | A parent may signal its own dead child |
+| `timed_waits::a_wait_for_the_clock_that_only_replay_makes_...` | Not found. The job halts where it should end with a doubt, in 1 of 120 loaded runs | None. It is among the known issues |
+
 ## The peak that seemed to be forgotten
 
 The first guess was that the daemon missed the peak. It did not. The test shows it a `/proc/meminfo` that always has 400 MiB free, and the daemon adds what it holds itself: 80 MiB of staging and 43 MiB of log.
