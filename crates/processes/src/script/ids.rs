@@ -131,7 +131,7 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
             halt_by(board, &format!("its script cannot use the job directory: {errno}"));
         }
     }
-    // A failure that ends a script ends its parent too. So a parent that lives, as `timeout` does, has seen a true end.
+    // A parent, such as `timeout`, could learn as much by waiting. If the script has failed, its parent is ended too.
     let is_own_child = || procfs::parent(pid) == Some(rustix::process::getpid().as_raw_pid().unsigned_abs());
     if (is_gone || procfs::status_of_zombie(pid).is_some() && !is_own_child()) && is_noted(board, pid) {
         if call.number == SYS_kill && call.int(1) == 0 {
