@@ -22,6 +22,8 @@ The 1,539 shortest tests were then run over four times at a load of 0.95, and tw
 | `scripts::a_time_limit_around_the_program_ends_the_job` | A fault of Regrow's. `timeout` signalled a shell that had just ended, which was taken for a question about a failed rank's script. It showed in 7 of about 300 loaded runs | A parent may signal its own dead child. None of about 280 loaded runs then failed. An independent test found no wrong result, but did not strike between a failure and the parent's end after a checkpoint |
 | `timed_waits::a_wait_for_the_clock_that_only_replay_makes_...` | Not found. The job halts where it should end with a doubt, in 1 of 120 loaded runs | None. It is among the known issues |
 
+In a later whole run, `batch::launching::daemons_that_have_left_srun_...` read a file of its own script's between its making and its write. The file had the right code a moment later, and now gets its name only then.
+
 ## The peak that seemed to be forgotten
 
 The first guess was that the daemon missed the peak. It did not. The test shows it a `/proc/meminfo` that always has 400 MiB free, and the daemon adds what it holds itself: 80 MiB of staging and 43 MiB of log.

@@ -118,7 +118,7 @@ fn daemons_that_have_left_srun_are_still_ended_when_no_quorum_answers_an_interru
     let run = format!(
         "regrow run -n 2 --job job --store store ./coast {MODEL} & until [ -e go ]; do sleep 0.1; done"
     );
-    let end = "kill $!; wait $!; echo $? >code; until [ -e done ]; do sleep 0.1; done";
+    let end = "kill $!; wait $!; echo $? >new; mv new code; until [ -e done ]; do sleep 0.1; done";
     slurm.submit(&mut job, &format!("sbatch -k -N5 --wrap '{run}; {end}'"));
     let status = job.wait_for_line("hour").status();
     ["n3", "n4", "n5"].into_iter().for_each(|node| slurm.kill(node));
